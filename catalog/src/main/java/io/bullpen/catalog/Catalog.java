@@ -1,0 +1,84 @@
+package io.bullpen.catalog;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of everything that statements and coordinators have recorded.
+ *
+ * @param version the number of transactions applied
+ * @param nextId an ID that no query or dataflow has had
+ * @param queries by ID, including dropped queries, which have an end time
+ */
+public record Catalog(
+        long version,
+        int nextId,
+        @Nullable LeaderEntry leader,
+        SortedMap<String, StreamEntry> streams,
+        SortedMap<String, ReferenceEntry> references,
+        SortedMap<Integer, QueryEntry> queries,
+        SortedMap<Integer, DataflowEntry> dataflows) {
+    public static final Catalog EMPTY =
+            new Catalog(0, 1, null, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+
+    public Catalog {
+        streams = Collections.unmodifiableSortedMap(streams);
+        references = Collections.unmodifiableSortedMap(references);
+        queries = Collections.unmodifiableSortedMap(queries);
+        dataflows = Collections.unmodifiableSortedMap(dataflows);
+    }
+
+    /** Returns the catalog after one transaction. */
+    public Catalog apply(List<CatalogChange> changes) {
+        int newNextId = nextId;
+        LeaderEntry newLeader = leader;
+        SortedMap<String, StreamEntry> newStreams = new TreeMap<>(streams);
+        SortedMap<String, ReferenceEntry> newReferences = new TreeMap<>(references);
+        SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
+        SortedMap<Integer, DataflowEntry> newDataflows = new TreeMap<>(dataflows);
+        for (CatalogChange change : changes) {
+            switch (change) {
+                case LeaderEntry entry -> newLeader = entry;
+                case StreamEntry entry -> newStreams.put(entry.table().name(), entry);
+                case ReferenceEntry entry -> newReferences.put(entry.table().name(), entry);
+                case QueryEntry entry -> {
+                    newQueries.put(entry.query().id(), entry);
+                    newNextId = Math.max(newNextId, entry.query().id() + 1);
+                }
+                case DataflowEntry entry -> {
+                    newDataflows.put(entry.id(), entry);
+                    newNextId = Math.max(newNextId, entry.id() + 1);
+                }
+                case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
+                    newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
+                case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
+                    newReferences.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
+                case CatalogChange.RemoveTable(String table) -> {
+                    newStreams.remove(table);
+                    newReferences.remove(table);
+                }
+                case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
+                case CatalogChange.RemoveDataflow(int id) -> {
+                    newDataflows.remove(id);
+                    newQueries.values().removeIf(query -> query.dataflowId() == id);
+                }
+            }
+        }
+        return new Catalog(version + 1, newNextId, newLeader, newStreams, newReferences, newQueries, newDataflows);
+    }
+
+    /** Returns the stream called {@code name}, which must exist. */
+    public StreamEntry getStream(String name) {
+        return Objects.requireNonNull(streams.get(name), name);
+    }
+
+    public List<QueryEntry> listQueries(int dataflowId) {
+        return queries.values().stream()
+                .filter(query -> query.dataflowId() == dataflowId)
+                .toList();
+    }
+}

@@ -1,0 +1,31 @@
+package io.bullpen.catalog;
+
+import java.util.List;
+
+/** One part of a catalog transaction. An entry, as a change, adds itself or replaces the entry with its identity. */
+public sealed interface CatalogChange
+        permits LeaderEntry,
+                StreamEntry,
+                ReferenceEntry,
+                QueryEntry,
+                DataflowEntry,
+                CatalogChange.AdvanceWatermarks,
+                CatalogChange.ChangeReference,
+                CatalogChange.RemoveTable,
+                CatalogChange.RemoveQuery,
+                CatalogChange.RemoveDataflow {
+    /** Appends to {@link StreamEntry#advances}. */
+    record AdvanceWatermarks(String table, List<SourcePoint> points) implements CatalogChange {}
+
+    /** Appends to {@link ReferenceEntry#changes}. */
+    record ChangeReference(String table, ReferenceEntry.Change change) implements CatalogChange {}
+
+    /** Removes a table that no query reads. */
+    record RemoveTable(String table) implements CatalogChange {}
+
+    /** Removes a query that no recovery can run again. */
+    record RemoveQuery(int id) implements CatalogChange {}
+
+    /** Removes a dataflow and its queries. */
+    record RemoveDataflow(int id) implements CatalogChange {}
+}

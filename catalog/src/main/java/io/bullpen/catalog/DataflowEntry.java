@@ -1,0 +1,36 @@
+package io.bullpen.catalog;
+
+import io.bullpen.environment.log.OffsetRange;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a stream, shared by a set of queries.
+ *
+ * @param startNanos the time below which accepted rows are dropped
+ * @param startPoints where reading begins; a partition without a point begins at offset 0
+ * @param sideOutputRanges by partition, the offsets whose late and rejected records this dataflow commits; a
+ *     partition without a range is covered whole if {@code primary}, and otherwise not at all
+ * @param primary true for the dataflow that new queries on the table join, and false for one that reads history
+ * @param generation null until the coordinator first assigns the dataflow to workers
+ * @param error why the dataflow has stopped permanently, or null
+ */
+public record DataflowEntry(
+        int id,
+        String table,
+        long startNanos,
+        List<SourcePoint> startPoints,
+        Map<Integer, OffsetRange> sideOutputRanges,
+        boolean primary,
+        @Nullable Generation generation,
+        @Nullable String error)
+        implements CatalogChange {
+    public DataflowEntry withGeneration(Generation newGeneration) {
+        return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, newGeneration, error);
+    }
+
+    public DataflowEntry withError(String newError) {
+        return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, generation, newError);
+    }
+}

@@ -1,0 +1,38 @@
+package io.bullpen.catalog;
+
+import io.bullpen.data.Position;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One assignment of a dataflow to workers.
+ *
+ * @param number increases with every assignment
+ * @param active true once all earlier generations are fenced and {@code recovery} describes what they committed
+ * @param tasks by task index; until the generation is active, those of the last active generation
+ * @param recovery where {@code tasks} started
+ */
+public record Generation(int number, boolean active, List<TaskSlot> tasks, Recovery recovery) {
+    /**
+     * The thread that runs a task.
+     *
+     * @param incarnation distinguishes the processes that have had {@code workerId}
+     */
+    public record TaskSlot(String workerId, long incarnation, String address, int threadIndex) {}
+
+    /**
+     * What the predecessors of a generation left.
+     *
+     * @param generationNumber the generation that starts from here
+     * @param outputs the committed positions that are above the checkpoint
+     * @param sideOutputOffsets by source partition, the offset below which side outputs are committed
+     */
+    public record Recovery(
+            int generationNumber,
+            Checkpoint checkpoint,
+            List<OutputPosition> outputs,
+            Map<Integer, Long> sideOutputOffsets) {}
+
+    /** Exactly the rows of one output of a query that are below {@code position} are committed. */
+    public record OutputPosition(int queryId, int output, Position position) {}
+}

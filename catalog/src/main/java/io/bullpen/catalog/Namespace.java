@@ -1,0 +1,48 @@
+package io.bullpen.catalog;
+
+import io.bullpen.environment.log.LogPartition;
+
+/** The names of the topics and transactional IDs of one Bullpen cluster. */
+public record Namespace(String prefix) {
+    public static final Namespace DEFAULT = new Namespace("bullpen");
+
+    public LogPartition getCatalogPartition() {
+        return new LogPartition(prefix + ".catalog", 0);
+    }
+
+    public LogPartition getPositionPartition() {
+        return new LogPartition(prefix + ".positions", 0);
+    }
+
+    public LogPartition getErrorPartition() {
+        return new LogPartition(prefix + ".errors", 0);
+    }
+
+    public LogPartition getLatePartition(String table) {
+        return new LogPartition(prefix + ".late." + table, 0);
+    }
+
+    public LogPartition getRejectedPartition(String table) {
+        return new LogPartition(prefix + ".rejected." + table, 0);
+    }
+
+    public String getResultTopic(String query) {
+        return prefix + ".results." + query;
+    }
+
+    public String getCheckpointTopic(int dataflowId) {
+        return prefix + ".checkpoints." + dataflowId;
+    }
+
+    public String getCatalogWriterId() {
+        return prefix + ".catalog";
+    }
+
+    public String getOutputWriterId(int dataflowId, int generation, int task) {
+        return prefix + ".output." + dataflowId + "." + generation + "." + task;
+    }
+
+    public String getStateWriterId(int dataflowId, int generation, int task) {
+        return prefix + ".state." + dataflowId + "." + generation + "." + task;
+    }
+}

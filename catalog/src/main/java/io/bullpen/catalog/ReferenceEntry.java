@@ -1,0 +1,63 @@
+package io.bullpen.catalog;
+
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A reference table and its changes, in nondecreasing order of event time. */
+public record ReferenceEntry(ReferenceTable table, List<Change> changes) implements CatalogChange {
+    /**
+     * An atomic change that rows at or after {@code timeNanos} see. Values have the form of {@link Literal#text}.
+     *
+     * @param truncate true if all earlier rows are removed first
+     * @param deletedRows rows whose primary keys are removed before {@code upsertedRows} are applied
+     */
+    public record Change(
+            long timeNanos,
+            boolean truncate,
+            List<List<@Nullable String>> deletedRows,
+            List<List<@Nullable String>> upsertedRows) {}
+
+    /** Computes the version that a row with event time {@code timeNanos} joins. */
+    public ReferenceRows computeRows(long timeNanos) {
+        Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>();
+        for (Change change : changes) {
+            if (change.timeNanos() > timeNanos) {
+                break;
+            }
+            if (change.truncate()) {
+                rows.clear();
+            }
+            change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(extractKey(row)));
+            change.upsertedRows().stream().map(this::parseRow).forEach(row -> rows.put(extractKey(row), row));
+        }
+        return new ReferenceRows(Collections.unmodifiableMap(rows));
+    }
+
+    ReferenceEntry withChange(Change change) {
+        return new ReferenceEntry(
+                table, Stream.concat(changes.stream(), Stream.of(change)).toList());
+    }
+
+    private List<@Nullable Object> parseRow(List<@Nullable String> texts) {
+        List<@Nullable Object> row = new ArrayList<>(texts.size());
+        for (int index = 0; index < texts.size(); index++) {
+            row.add(new Literal(texts.get(index), table.columns().get(index).type()).toValue());
+        }
+        return row;
+    }
+
+    private List<Object> extractKey(List<@Nullable Object> row) {
+        return table.primaryKeyIndexes().stream()
+                .map(index -> Objects.requireNonNull(row.get(index)))
+                .toList();
+    }
+}

@@ -1,0 +1,52 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * What statements need from a coordinator. Any thread may call it. Futures fail with a {@code QueryException} if this
+ * coordinator does not lead.
+ */
+public interface ClusterControl {
+    /** Returns the latest catalog. On the leader, it includes every acknowledged update. */
+    Catalog getCatalog();
+
+    boolean isLeader();
+
+    /** Returns what the workers last reported. */
+    ClusterStatus getStatus();
+
+    /** Records one transaction, and returns the catalog that includes it. Updates run one at a time. */
+    CompletableFuture<Catalog> updateCatalog(Hold hold, Update update);
+
+    /** Stops a dataflow, fences its writers, then removes it with its queries and checkpoints. */
+    CompletableFuture<Catalog> removeDataflow(int dataflowId);
+
+    /** What must not advance while an update is computed and recorded. */
+    sealed interface Hold {
+        /** For an update that changes no result. */
+        record Nothing() implements Hold {}
+
+        /** The selected dataflows start no step, so that the update can take effect at a cut. */
+        record Steps(Predicate<DataflowEntry> selector) implements Hold {}
+
+        /** As {@link Steps} for every dataflow of {@code table}, and their readers consume no record. */
+        record Readers(String table) implements Hold {}
+    }
+
+    /** Computes a transaction on the coordinator's thread, so it must be short and must not block. */
+    @FunctionalInterface
+    interface Update {
+        /**
+         * Returns the changes, or fails to record none.
+         *
+         * @param earliestCutNanos a time above everything that the held dataflows have released or committed, or
+         *     {@code Long.MIN_VALUE} if they have released nothing
+         */
+        CompletableFuture<List<CatalogChange>> computeChanges(Catalog catalog, long earliestCutNanos);
+    }
+}

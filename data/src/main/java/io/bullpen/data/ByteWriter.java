@@ -1,0 +1,98 @@
+package io.bullpen.data;
+
+import java.util.Arrays;
+
+/** A growable byte array. Fixed-width numbers are little-endian, and varints are zigzag-encoded as in Avro and Kafka. */
+public final class ByteWriter {
+    public static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] array;
+    private int length;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int capacity) {
+        array = new byte[capacity];
+    }
+
+    public static void putInt(byte[] target, int index, int value) {
+        ByteReader.INTS.set(target, index, value);
+    }
+
+    public static void putLong(byte[] target, int index, long value) {
+        ByteReader.LONGS.set(target, index, value);
+    }
+
+    /** Stores a varint at {@code index} and returns the index after it. */
+    public static int putVarint(byte[] target, int index, long value) {
+        long remaining = (value << 1) ^ (value >> 63);
+        int next = index;
+        while ((remaining & ~0x7FL) != 0) {
+            target[next++] = (byte) (remaining | 0x80);
+            remaining >>>= 7;
+        }
+        target[next] = (byte) remaining;
+        return next + 1;
+    }
+
+    /** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
+    public byte[] reserve(int byteCount) {
+        if (byteCount > array.length - length) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), array.length * 2));
+        }
+        return array;
+    }
+
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public void setLength(int length) {
+        this.length = length;
+    }
+
+    public void writeByte(int value) {
+        reserve(1)[length] = (byte) value;
+        length++;
+    }
+
+    public void writeInt(int value) {
+        putInt(reserve(Integer.BYTES), length, value);
+        length += Integer.BYTES;
+    }
+
+    public void writeLong(long value) {
+        putLong(reserve(Long.BYTES), length, value);
+        length += Long.BYTES;
+    }
+
+    public void writeVarint(long value) {
+        length = putVarint(reserve(MAX_VARINT_BYTES), length, value);
+    }
+
+    public void writeBytes(byte[] source, int offset, int byteCount) {
+        System.arraycopy(source, offset, reserve(byteCount), length, byteCount);
+        length += byteCount;
+    }
+
+    /** Writes the length of {@code slice} as a varint, then its bytes. */
+    public void writeSlice(ByteSlice slice) {
+        writeVarint(slice.length());
+        writeBytes(slice.array(), slice.offset(), slice.length());
+    }
+
+    public void writeString(String text) {
+        writeSlice(ByteSlice.ofUtf8(text));
+    }
+
+    /** Returns a view of the bytes written so far. */
+    public ByteSlice toSlice() {
+        return new ByteSlice(array, 0, length);
+    }
+}

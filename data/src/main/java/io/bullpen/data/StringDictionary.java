@@ -1,0 +1,100 @@
+package io.bullpen.data;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Assigns dense codes to distinct byte strings. It only grows, so a consumer may cache a result per code for as long
+ * as vectors refer to the same instance. A producer bounds its memory by starting a new instance between batches
+ * once {@link #isFull} is true.
+ */
+public final class StringDictionary {
+    private static final int FULL_ENTRY_COUNT = 1 << 21;
+    private static final int FULL_BYTE_COUNT = 32 << 20;
+
+    private final ByteWriter bytes = new ByteWriter();
+    private int[] offsets = new int[9];
+    private long[] hashes = new long[8];
+    /** Open-addressed table of code + 1, in which 0 is an empty slot. */
+    private int[] slots = new int[16];
+
+    private int size;
+
+    public int intern(String text) {
+        byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+        return intern(encoded, 0, encoded.length);
+    }
+
+    public int intern(StringDictionary source, int code) {
+        return intern(source.getBytes(), source.getOffset(code), source.getLength(code));
+    }
+
+    /** Returns the code of the given bytes, and adds them if they are new. */
+    public int intern(byte[] source, int offset, int length) {
+        long hash = Hashing.hashBytes(source, offset, length);
+        int mask = slots.length - 1;
+        for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int code = slots[slot] - 1;
+            if (hashes[code] == hash
+                    && Arrays.equals(getBytes(), offsets[code], offsets[code + 1], source, offset, offset + length)) {
+                return code;
+            }
+        }
+        if (size == hashes.length) {
+            grow();
+        }
+        bytes.writeBytes(source, offset, length);
+        offsets[size + 1] = bytes.getLength();
+        hashes[size] = hash;
+        insertCode(size);
+        return size++;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public boolean isFull() {
+        return size >= FULL_ENTRY_COUNT || bytes.getLength() >= FULL_BYTE_COUNT;
+    }
+
+    /** Returns the array that holds all entries. Adding an entry may replace it. */
+    public byte[] getBytes() {
+        return bytes.getArray();
+    }
+
+    public int getOffset(int code) {
+        return offsets[code];
+    }
+
+    public int getLength(int code) {
+        return offsets[code + 1] - offsets[code];
+    }
+
+    /** Returns {@link Hashing#hashBytes} of the entry. */
+    public long getHash(int code) {
+        return hashes[code];
+    }
+
+    public String getString(int code) {
+        return new String(getBytes(), getOffset(code), getLength(code), StandardCharsets.UTF_8);
+    }
+
+    private void grow() {
+        offsets = Arrays.copyOf(offsets, size * 2 + 1);
+        hashes = Arrays.copyOf(hashes, size * 2);
+        slots = new int[size * 4];
+        for (int code = 0; code < size; code++) {
+            insertCode(code);
+        }
+    }
+
+    private void insertCode(int code) {
+        int mask = slots.length - 1;
+        int slot = (int) hashes[code] & mask;
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots[slot] = code + 1;
+    }
+}

@@ -1,0 +1,61 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.runtime.Step;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The operators of one task under one physical plan. It is pure computation on the task's thread.
+ *
+ * <p>Exchanges divide the plan into stages. Each stage processes the steps in order, and an earlier stage may be
+ * several steps ahead of a later one. What stage {@code s} sends during a step is the input of stage {@code s + 1}
+ * for that step, also when a task sends to itself.
+ */
+public interface TaskGraph {
+    /** Returns the number of stages, which is the same in every task. */
+    int getStageCount();
+
+    /** Runs stage 0 for one step. A task that reads no partition has no rows and sends nothing. */
+    StageOutput runSourceStage(Step step, SourceRows rows);
+
+    /** Runs a later stage for one step, with the possibly empty message of each task, by task index. */
+    StageOutput runStage(int stage, Step step, List<ByteSlice> messages);
+
+    /**
+     * Returns the state of {@code stage} after a step that is a cut. The states of a checkpoint's stages are
+     * concatenated into one state file. An operator writes a snapshot first and then at least once in every
+     * {@code chainLength} checkpoints, and deltas otherwise.
+     */
+    ByteSlice writeState(int stage, int chainLength);
+
+    /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, oldest first. */
+    void restoreState(List<ByteSlice> stateFiles);
+
+    /** Moves the state to a graph for another plan or other reference rows, after all stages have finished a cut. */
+    TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);
+
+    long getRetainedBytes();
+
+    /** The source rows of one step. */
+    interface SourceRows {
+        /** Loads the next batch and returns its row count, or 0 after the last batch. */
+        int loadBatch();
+
+        /** Returns a column of the loaded batch: those of the table, then the sequence. */
+        Vector getColumn(int index);
+    }
+
+    /**
+     * What a stage produced in one step. The caller owns all of the bytes.
+     *
+     * @param messages the possibly empty input of the next stage, by task index
+     */
+    record StageOutput(List<ByteSlice> messages, List<OutputChunk> chunks) {}
+
+    /** Rows for one result partition of a query, or for its error output, in the layout of {@code EncodedRecords}. */
+    record OutputChunk(int queryId, int output, int rowCount, ByteSlice records) {}
+}

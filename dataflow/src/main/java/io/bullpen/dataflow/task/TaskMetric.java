@@ -1,0 +1,31 @@
+package io.bullpen.dataflow.task;
+
+/** The counters and gauges of a task. */
+public enum TaskMetric {
+    ACCEPTED_RECORDS,
+    LATE_RECORDS,
+    REJECTED_RECORDS,
+    OUTPUT_ROWS,
+    OUTPUT_BYTES,
+    ERROR_ROWS,
+    /** Bytes sent to other tasks. */
+    EXCHANGE_BYTES,
+    /** Messages sent to other tasks. */
+    EXCHANGE_MESSAGES,
+    STEPS,
+    COMMITS,
+    /** Time spent decoding records and running stages. */
+    BUSY_MILLIS,
+    /** Gauge: the duration of the last commit. */
+    LAST_COMMIT_MILLIS,
+    /** Gauge: the longest time for which writing state has occupied the task. */
+    MAX_SNAPSHOT_MILLIS,
+    /** Gauge: accepted rows in memory that wait for a step. */
+    BUFFERED_BYTES,
+    /** Gauge: accepted rows on disk that wait for a step. */
+    SPILLED_BYTES,
+    /** Gauge: output that waits for a commit. */
+    UNCOMMITTED_BYTES,
+    /** Gauge: operator state. */
+    STATE_BYTES
+}

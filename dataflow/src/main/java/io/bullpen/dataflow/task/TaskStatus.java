@@ -1,0 +1,39 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.SourcePoint;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of one task. Counters start at 0 in each generation.
+ *
+ * @param committedNanos the event time below which the task's output is committed
+ * @param outputRowCounts by query ID, the result rows that this task has committed
+ * @param lastCheckpoint the dataflow's last complete checkpoint, which only task 0 reports
+ */
+public record TaskStatus(
+        int dataflowId,
+        int generation,
+        int taskIndex,
+        long committedNanos,
+        List<PartitionStatus> partitions,
+        Map<Integer, Long> outputRowCounts,
+        Map<TaskMetric, Long> metrics,
+        @Nullable CheckpointStatus lastCheckpoint) {
+    /**
+     * The progress of one source partition.
+     *
+     * @param stalledMillis the time since its watermark last advanced
+     */
+    public record PartitionStatus(
+            int partition, long nextOffset, long endOffset, long watermarkNanos, long stalledMillis) {}
+
+    /** A complete checkpoint, with the time from its cut to its completion. */
+    public record CheckpointStatus(
+            long timeNanos,
+            List<SourcePoint> replayPoints,
+            long completedEpochMillis,
+            long durationMillis,
+            long byteCount) {}
+}

@@ -1,0 +1,9 @@
+package io.bullpen.environment.log;
+
+/**
+ * The committed records from the requested offset to {@code nextOffset}, exclusive.
+ *
+ * @param nextOffset the offset to fetch next, which skips transaction markers and aborted records
+ * @param endOffset the partition's high watermark, which includes open transactions
+ */
+public record FetchedRecords(RecordCursor records, long nextOffset, long endOffset) {}

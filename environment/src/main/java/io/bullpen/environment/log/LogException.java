@@ -1,0 +1,29 @@
+package io.bullpen.environment.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failed operation on the log. */
+public final class LogException extends RuntimeException {
+    private final Reason reason;
+
+    public LogException(Reason reason, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.reason = reason;
+    }
+
+    public Reason getReason() {
+        return reason;
+    }
+
+    /** What the caller can conclude. */
+    public enum Reason {
+        /** The operation may succeed later. A write may have taken effect. */
+        UNAVAILABLE,
+        /** A newer writer has the transactional ID. */
+        FENCED,
+        /** The requested offset is outside the partition, or the topic was deleted or has another ID. */
+        DATA_MISSING,
+        /** A permission, a broker feature or a valid setting is missing. */
+        REFUSED
+    }
+}

@@ -1,0 +1,16 @@
+package io.bullpen.environment.log;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads committed records from explicit offsets. One fetch is in flight at a time. */
+public interface LogReader extends AutoCloseable {
+    /**
+     * Returns one result per request, in order, after waiting up to {@code maxWaitMillis} for a record. The cursors
+     * are read one after another by one thread, and are valid until the next fetch.
+     */
+    CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,37 @@
+package io.bullpen.environment.log;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A partitioned, transactional log with the semantics of Kafka. Any thread may call it, and no call blocks. Futures
+ * complete on threads of the implementation, and fail with {@link LogException} after a bounded time of retrying.
+ */
+public interface LogService extends AutoCloseable {
+    /** Creates the topic unless it exists. {@code configuration} holds Kafka topic settings. */
+    CompletableFuture<Void> createTopic(String topic, int partitionCount, Map<String, String> configuration);
+
+    /** Deletes the topic if it exists. */
+    CompletableFuture<Void> deleteTopic(String topic);
+
+    CompletableFuture<Optional<TopicDescription>> describeTopic(String topic);
+
+    /** Returns the offsets of each partition of {@code topic}, by partition index. */
+    CompletableFuture<List<OffsetRange>> listOffsets(String topic);
+
+    /** Deletes the records below {@code offset}. */
+    CompletableFuture<Void> deleteRecords(LogPartition partition, long offset);
+
+    /** Ends the open transactions of {@code transactionalIds}, and makes their existing writers fail. */
+    CompletableFuture<Void> fenceWriters(List<String> transactionalIds);
+
+    LogReader openReader();
+
+    /** Fences earlier writers of {@code transactionalId} and returns the new one. */
+    CompletableFuture<LogWriter> openWriter(String transactionalId);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,20 @@
+package io.bullpen.environment.log;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes transactions, one at a time. */
+public interface LogWriter extends AutoCloseable {
+    /**
+     * Appends {@code chunks} in order and commits them atomically. Readers may see the records only some time after
+     * the future completes. After a failure the outcome is unknown, and the writer can only be closed.
+     *
+     * @return for each partition, a range that contains the written records
+     */
+    CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks);
+
+    /** Releases the writer without blocking, and without aborting a transaction. */
+    @Override
+    void close();
+}

@@ -1,0 +1,4 @@
+package io.bullpen.environment.log;
+
+/** The offsets from {@code start} to {@code end}, exclusive. The end of a partition includes open transactions. */
+public record OffsetRange(long start, long end) {}

@@ -1,0 +1,6 @@
+package io.bullpen.environment.log;
+
+import io.bullpen.data.ByteSlice;
+
+/** Any number of records for one partition, in the layout of {@link io.bullpen.data.EncodedRecords}. */
+public record RecordChunk(LogPartition partition, ByteSlice records) {}

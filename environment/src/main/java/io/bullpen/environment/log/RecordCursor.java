@@ -1,0 +1,33 @@
+package io.bullpen.environment.log;
+
+import io.bullpen.data.ByteSlice;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over records in offset order. The bytes of a record are valid until the cursor advances. */
+public interface RecordCursor {
+    /** Moves to the next record, and returns false if there is none. */
+    boolean advance();
+
+    long getOffset();
+
+    long getTimestampMillis();
+
+    /** Returns the array that holds the value. */
+    byte[] getValueArray();
+
+    int getValueOffset();
+
+    /** Returns -1 for a null value. */
+    int getValueLength();
+
+    @Nullable
+    ByteSlice getKey();
+
+    /** Returns the value of the last header called {@code name}, or null. */
+    @Nullable
+    ByteSlice findHeader(String name);
+
+    default @Nullable ByteSlice getValue() {
+        return getValueLength() < 0 ? null : new ByteSlice(getValueArray(), getValueOffset(), getValueLength());
+    }
+}

@@ -1,0 +1,95 @@
+package io.bullpen.plan.physical;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.StreamTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link PhysicalNode} does. There is no projection: expressions are inlined, and a column is computed or
+ * exchanged only if a later operator binds it. The name of a computed column is derived from its meaning, so it also
+ * identifies that column's state from one plan to the next.
+ *
+ * <p>A row removed for an error is reported to every query whose output is downstream of the node that removes it.
+ */
+public sealed interface PhysicalOperator {
+    /** The event time of a row, which every operator provides. */
+    ColumnReference TIME = new ColumnReference("$time", SqlType.ofTimestamp(9));
+
+    /** The {@code Position} sequence of a row, which every operator provides. It is negative for a window result. */
+    ColumnReference SEQUENCE = new ColumnReference("$sequence", SqlType.BIGINT);
+
+    /** Produces the accepted rows of the task's source partitions, in no particular order. */
+    record Scan(StreamTable table) implements PhysicalOperator {}
+
+    /** Keeps the rows for which {@code predicate} is TRUE, and reports those for which it is an error. */
+    record Filter(Expression predicate) implements PhysicalOperator {}
+
+    /** Removes and reports rows with an error in {@code expressions}, so that keys and arguments hold none. */
+    record ErrorFilter(List<Expression> expressions) implements PhysicalOperator {}
+
+    /** Has the meaning of the logical lookup join. */
+    record LookupJoin(ReferenceTable table, List<Expression> keys, List<String> columnNames, boolean outer)
+            implements PhysicalOperator {}
+
+    /**
+     * Moves rows between tasks, merges them into order, or both. It ends a stage.
+     *
+     * @param routing null if every row stays in its task
+     * @param order null if no order is required
+     */
+    record Exchange(@Nullable Routing routing, @Nullable MergeOrder order) implements PhysicalOperator {}
+
+    /**
+     * Rows with equal {@code keys} are adjacent within a step, and ordered by time and sequence. For window results,
+     * {@code tieBreakers} replace the sequence, and the merge assigns increasing negative sequences.
+     */
+    record MergeOrder(List<Expression> keys, List<SortKey> tieBreakers) {}
+
+    /**
+     * Appends one column per call. Requires event order within each key.
+     *
+     * @param placement where the state of a key lives; its expressions are among {@code keys}
+     */
+    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement) implements PhysicalOperator {}
+
+    /** A call whose frames hold no row before {@code startNanos}, the time at which it enters the plan. */
+    record StartedCall(OverCall call, long startNanos) {}
+
+    /**
+     * Produces the keys and a partial aggregate per call, for each key and epoch-aligned pane, with a time inside the
+     * pane. It emits a pane when the pane ends, and every open pane at a cut, so it has no state to checkpoint.
+     *
+     * @param combining true if the input rows are themselves partial aggregates with the calls' names
+     */
+    record PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining)
+            implements PhysicalOperator {}
+
+    /**
+     * Combines the partial aggregates with the calls' names, and emits final windows in the order of their ends.
+     *
+     * @param placement where the state of a key lives; its expressions are among those of {@code keys}
+     */
+    record WindowMerge(
+            Window window,
+            List<NamedExpression> keys,
+            ColumnReference windowStart,
+            ColumnReference windowEnd,
+            List<AggregateCall> calls,
+            Routing placement)
+            implements PhysicalOperator {}
+
+    /** Appends the 1-based index of a row among adjacent rows with equal time and {@code keys}. */
+    record RowNumber(List<Expression> keys, ColumnReference rank) implements PhysicalOperator {}
+
+    /** Encodes result rows. Requires that the rows of each result key arrive at one task, in result order. */
+    record Output(StandingQuery query, List<Expression> keys, List<Expression> columns) implements PhysicalOperator {}
+}

@@ -1,0 +1,17 @@
+package io.bullpen.plan.physical;
+
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.table.SourcePartitioning;
+import java.util.List;
+
+/** A function from a row to a key group, and so to a task. */
+public sealed interface Routing {
+    /** Routes by the hash of {@code keys}. */
+    record ByHash(List<Expression> keys) implements Routing {}
+
+    /** Routes to the reader of the source partition that holds {@code key}. */
+    record BySourcePartition(Expression key, SourcePartitioning partitioning) implements Routing {}
+
+    /** Routes every row to {@code keyGroup}. */
+    record ToSingle(int keyGroup) implements Routing {}
+}

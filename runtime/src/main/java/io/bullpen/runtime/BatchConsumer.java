@@ -1,0 +1,8 @@
+package io.bullpen.runtime;
+
+/** Receives batches, whose columns it reads through the {@link ColumnReader}s that it bound earlier. */
+@FunctionalInterface
+public interface BatchConsumer {
+    /** Processes a batch of 1 to {@code Vector.BATCH_CAPACITY} rows, which is valid until the call returns. */
+    void acceptBatch(int rowCount);
+}

@@ -1,0 +1,10 @@
+package io.bullpen.runtime;
+
+import io.bullpen.plan.expression.Expression;
+
+/** Resolves expressions over the input of an operator. All binding precedes the first batch. */
+@FunctionalInterface
+public interface InputBinder {
+    /** Returns a reader of {@code expression}. Operators with the same input share the work for equal expressions. */
+    ColumnReader bind(Expression expression);
+}
