@@ -1,0 +1,178 @@
+package io.bullpen.runtime.state;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Assigns dense IDs to distinct keys, in order of first appearance. A key has any number of columns; with none, every
+ * row has the ID 0. Values are equal if their bits are, and NULL equals NULL. The table copies what it stores, so IDs
+ * stay valid when an input dictionary is replaced.
+ */
+public final class KeyTable {
+    private static final int INITIAL_SLOT_COUNT = 16;
+
+    private final List<SqlType> types;
+    private final KeyColumn[] columns;
+
+    /** Open-addressed table of (32 hash bits, ID + 1), in which 0 is an empty slot. */
+    private long[] slots = new long[INITIAL_SLOT_COUNT];
+
+    private long[] hashes = {};
+    private int size;
+
+    public KeyTable(List<SqlType> types) {
+        this.types = List.copyOf(types);
+        columns = types.stream().map(KeyColumn::new).toArray(KeyColumn[]::new);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Writes the ID of each row's key to {@code keyIds}, and adds the keys that are new. */
+    public void internKeys(Vector[] keys, int rowCount, int[] keyIds) {
+        StringInterner interner = columns.length == 1 ? columns[0].getInterner() : null;
+        if (interner != null) {
+            internStrings(interner, keys[0], rowCount, keyIds);
+        } else if (columns.length == 0 && size == 1) {
+            Arrays.fill(keyIds, 0, rowCount, 0);
+        } else {
+            internRows(keys, rowCount, keyIds);
+        }
+    }
+
+    /** Returns a read-only key column whose row index is the key ID. It is valid until keys are removed. */
+    public Vector getColumn(int columnIndex) {
+        return columns[columnIndex].getStored();
+    }
+
+    /** Returns new vectors that hold the given keys. */
+    public Vector[] gatherKeys(int[] keyIds, int keyCount) {
+        Vector[] keys = createVectors();
+        for (int i = 0; i < keys.length; i++) {
+            keys[i].gather(getColumn(i), keyIds, keyCount);
+        }
+        return keys;
+    }
+
+    /** Writes the values of the given keys. The caller records {@code keyCount}. */
+    public void writeKeys(ByteWriter target, int[] keyIds, int keyCount) {
+        for (KeyColumn column : columns) {
+            VectorCodec.writeRows(target, column.getStored(), keyIds, keyCount);
+        }
+    }
+
+    /** Reads what {@link #writeKeys} wrote into new vectors, without adding the keys. */
+    public Vector[] readKeys(ByteReader source, int keyCount) {
+        Vector[] keys = createVectors();
+        for (Vector key : keys) {
+            VectorCodec.readRows(source, key, keyCount);
+        }
+        return keys;
+    }
+
+    /** Removes all but the given distinct keys and frees their memory. The key {@code keyIds[i]} gets the ID i. */
+    public void retainKeys(int[] keyIds, int keyCount) {
+        Vector[] retained = gatherKeys(keyIds, keyCount);
+        clear();
+        internKeys(retained, keyCount, new int[keyCount]);
+    }
+
+    /** Removes all keys and frees their memory. */
+    public void clear() {
+        Arrays.setAll(columns, i -> new KeyColumn(types.get(i)));
+        slots = new long[INITIAL_SLOT_COUNT];
+        size = 0;
+    }
+
+    public long getRetainedBytes() {
+        return ((long) slots.length + hashes.length) * Long.BYTES
+                + Arrays.stream(columns).mapToLong(KeyColumn::getRetainedBytes).sum();
+    }
+
+    private Vector[] createVectors() {
+        return types.stream().map(Vector::new).toArray(Vector[]::new);
+    }
+
+    /** The codes of a single string column are already dense, so they serve as the IDs. */
+    private void internStrings(StringInterner interner, Vector strings, int rowCount, int[] keyIds) {
+        interner.internStrings(strings, rowCount, keyIds);
+        int newSize = interner.getDictionary().size();
+        Vector stored = getColumn(0);
+        stored.ensureCapacity(newSize);
+        for (int row = 0; size < newSize; row++) {
+            if (keyIds[row] == size) {
+                stored.getWords()[size] = size;
+                stored.setMark(size, strings.getMark(row));
+                size++;
+            }
+        }
+    }
+
+    private void internRows(Vector[] keys, int rowCount, int[] keyIds) {
+        if (hashes.length < rowCount) {
+            hashes = new long[Math.max(rowCount, hashes.length * 2)];
+        }
+        Arrays.fill(hashes, 0, rowCount, 0);
+        for (int i = 0; i < columns.length; i++) {
+            columns[i].hashInput(keys[i], rowCount, hashes, keyIds);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            keyIds[row] = internRow(row, (int) hashes[row]);
+        }
+    }
+
+    private int internRow(int row, int hash) {
+        int mask = slots.length - 1;
+        for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int keyId = (int) slots[slot] - 1;
+            if (getHash(slots[slot]) == hash && matchesInput(row, keyId)) {
+                return keyId;
+            }
+        }
+        return addKey(row, hash);
+    }
+
+    private boolean matchesInput(int row, int keyId) {
+        for (KeyColumn column : columns) {
+            if (!column.matchesInput(row, keyId)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int addKey(int row, int hash) {
+        if (size * 2 >= slots.length) {
+            long[] entries = slots;
+            slots = new long[entries.length * 2];
+            for (long entry : entries) {
+                if (entry != 0) {
+                    insertEntry(entry);
+                }
+            }
+        }
+        for (KeyColumn column : columns) {
+            column.storeInput(row, size);
+        }
+        insertEntry(((long) hash << Integer.SIZE) | (size + 1L));
+        return size++;
+    }
+
+    private void insertEntry(long entry) {
+        int mask = slots.length - 1;
+        int slot = getHash(entry) & mask;
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots[slot] = entry;
+    }
+
+    private static int getHash(long entry) {
+        return (int) (entry >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,93 @@
+package io.bullpen.runtime.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class KeyTableTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    static Stream<List<SqlType>> listKeyTypes() {
+        return Stream.of(
+                List.of(),
+                List.of(SqlType.VARCHAR),
+                List.of(SqlType.BIGINT),
+                List.of(SqlType.DOUBLE),
+                List.of(SqlType.ofDecimal(38, 2)),
+                List.of(SqlType.VARCHAR, SqlType.BOOLEAN, SqlType.VARCHAR),
+                List.of(SqlType.INT, SqlType.ofDecimal(30, 0)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listKeyTypes")
+    void assignsIdsInOrderOfFirstAppearanceAcrossDictionariesAndCompaction(List<SqlType> types) {
+        KeyTable table = new KeyTable(types);
+        List<List<Object>> expectedKeys = new ArrayList<>();
+        for (int batch = 1; batch <= 40; batch++) {
+            int rowCount = random.nextInt(1, 200);
+            Vector[] keys = drawKeys(types, rowCount);
+            int[] keyIds = new int[rowCount];
+            table.internKeys(keys, rowCount, keyIds);
+            for (int row = 0; row < rowCount; row++) {
+                if (!expectedKeys.contains(getKey(keys, row))) {
+                    expectedKeys.add(getKey(keys, row));
+                }
+                assertThat(keyIds[row]).isEqualTo(expectedKeys.indexOf(getKey(keys, row)));
+            }
+            if (batch % 10 == 0) {
+                int[] retained = IntStream.range(0, table.size())
+                        .filter(_ -> random.nextBoolean())
+                        .toArray();
+                table.retainKeys(retained, retained.length);
+                expectedKeys = new ArrayList<>(
+                        Arrays.stream(retained).mapToObj(expectedKeys::get).toList());
+            }
+            assertThat(table.size()).isEqualTo(expectedKeys.size());
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listKeyTypes")
+    void readsWrittenKeys(List<SqlType> types) {
+        KeyTable table = new KeyTable(types);
+        int[] keyIds = new int[100];
+        for (int batch = 0; batch < 10; batch++) {
+            Vector[] keys = drawKeys(types, keyIds.length);
+            table.internKeys(keys, keyIds.length, keyIds);
+            ByteWriter bytes = new ByteWriter();
+            table.writeKeys(bytes, keyIds, keyIds.length);
+            Vector[] restored = new KeyTable(types).readKeys(new ByteReader(bytes.toSlice()), keyIds.length);
+            for (int row = 0; row < keyIds.length; row++) {
+                assertThat(getKey(restored, row)).isEqualTo(getKey(keys, row));
+            }
+        }
+    }
+
+    private Vector[] drawKeys(List<SqlType> types, int rowCount) {
+        double probability = random.nextBoolean() ? 0 : 0.2;
+        return types.stream()
+                .map(type -> Vector.of(
+                        type,
+                        Stream.generate(() -> random.nextDouble() < probability
+                                        ? null
+                                        : RandomValues.drawValue(random, type, probability))
+                                .limit(rowCount)
+                                .toList()))
+                .toArray(Vector[]::new);
+    }
+
+    private static List<Object> getKey(Vector[] keys, int row) {
+        return Arrays.stream(keys).map(key -> key.getObject(row)).toList();
+    }
+}
