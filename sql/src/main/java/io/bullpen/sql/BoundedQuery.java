@@ -1,0 +1,32 @@
+package io.bullpen.sql;
+
+import io.bullpen.data.Column;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SELECT that runs once.
+ *
+ * @param plan its scan names a stream, a reference table, or {@link #NO_TABLE}
+ * @param order terms over the result columns of {@code plan}
+ * @param limit null if there is no LIMIT
+ */
+public record BoundedQuery(
+        LogicalPlan plan,
+        List<SortKey> order,
+        long offset,
+        @Nullable Long limit) {
+    /** The name in the scan of a SELECT without FROM, which reads one row of no columns. */
+    public static final String NO_TABLE = "";
+
+    /** Describes stored rows, such as committed results, as a table that has no topic and no event-time column. */
+    public static StreamTable describeStoredRows(String name, List<Column> columns) {
+        return new StreamTable(
+                name, columns, -1, 0, "", DataFormat.JSON, null, null, null, Collections.emptySortedMap());
+    }
+}

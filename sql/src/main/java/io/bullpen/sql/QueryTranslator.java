@@ -1,0 +1,29 @@
+package io.bullpen.sql;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.Table;
+import java.util.Collection;
+import java.util.List;
+
+/** Binds queries and expressions to table definitions. */
+public final class QueryTranslator {
+    private QueryTranslator() {}
+
+    /** Translates the SELECT of a standing query. */
+    public static LogicalPlan translateQuery(SqlText query, Collection<? extends Table> tables) {
+        throw new UnsupportedOperationException("translateQuery");
+    }
+
+    /** Translates a SELECT that runs once, which may read stored rows and have ORDER BY and LIMIT. */
+    public static BoundedQuery translateSelect(SqlText query, Collection<? extends Table> tables) {
+        throw new UnsupportedOperationException("translateSelect");
+    }
+
+    /** Translates a scalar expression over the {@code columns} of {@code table}, and converts it to {@code type}. */
+    public static Expression translateExpression(SqlText expression, String table, List<Column> columns, SqlType type) {
+        throw new UnsupportedOperationException("translateExpression");
+    }
+}

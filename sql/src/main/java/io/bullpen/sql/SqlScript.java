@@ -1,0 +1,99 @@
+package io.bullpen.sql;
+
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.lexer.Lexer;
+import io.bullpen.sql.lexer.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Lexical operations on a script. They respect quotes and comments, and accept invalid SQL. */
+public final class SqlScript {
+    private static final int MAX_PARAMETER_NUMBER = 65_535;
+
+    private SqlScript() {}
+
+    /** Returns the statements of {@code script}, without semicolons, surrounding comments and empty statements. */
+    public static List<SqlText> splitStatements(String script) {
+        List<SqlText> statements = new ArrayList<>();
+        Lexer lexer = new Lexer(script, 0);
+        Token token = lexer.readToken();
+        while (token.kind() != Token.Kind.END) {
+            int start = token.start();
+            int end = start;
+            for (; token.kind() != Token.Kind.END && !token.matches(";"); token = lexer.readToken()) {
+                end = token.end();
+            }
+            if (end > start) {
+                statements.add(new SqlText(script.substring(start, end), start));
+            }
+            token = lexer.readToken();
+        }
+        return statements;
+    }
+
+    /** Returns true unless the last statement of {@code script} lacks its semicolon. */
+    public static boolean isComplete(String script) {
+        Lexer lexer = new Lexer(script, 0);
+        boolean complete = true;
+        for (Token token = lexer.readToken(); token.kind() != Token.Kind.END; token = lexer.readToken()) {
+            complete = token.matches(";");
+        }
+        return complete;
+    }
+
+    /** Returns the highest n of the placeholders {@code $n}, or 0 if there is none. */
+    public static int countParameters(String script) {
+        return findParameters(script).stream()
+                .mapToInt(SqlScript::parseParameterNumber)
+                .max()
+                .orElse(0);
+    }
+
+    /** Replaces each {@code $n} by element n - 1 of {@code literals}, which are SQL text. */
+    public static String bindParameters(String script, List<String> literals) {
+        StringBuilder bound = new StringBuilder();
+        int copiedEnd = 0;
+        for (Token parameter : findParameters(script)) {
+            int number = parseParameterNumber(parameter);
+            if (number > literals.size()) {
+                throw parameter.createError(
+                        SqlState.PROTOCOL_VIOLATION,
+                        "parameter $%d has no value; %d values were bound".formatted(number, literals.size()));
+            }
+            // The spaces keep "-$1" with a negative value from becoming a comment.
+            bound.append(script, copiedEnd, parameter.start())
+                    .append(' ')
+                    .append(literals.get(number - 1))
+                    .append(' ');
+            copiedEnd = parameter.end();
+        }
+        return bound.append(script, copiedEnd, script.length()).toString();
+    }
+
+    /** Returns {@code value} as a string literal, which takes the type that its context requires. */
+    public static String quoteString(String value) {
+        return "'" + value.replace("'", "''") + "'";
+    }
+
+    public static String quoteIdentifier(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    private static List<Token> findParameters(String script) {
+        return Stream.generate(new Lexer(script, 0)::readToken)
+                .takeWhile(token -> token.kind() != Token.Kind.END)
+                .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                .toList();
+    }
+
+    private static int parseParameterNumber(Token parameter) {
+        String digits = parameter.value().substring(1);
+        int number = digits.length() > 5 ? 0 : Integer.parseInt(digits);
+        if (number < 1 || number > MAX_PARAMETER_NUMBER) {
+            throw parameter.createError(
+                    SqlState.SYNTAX_ERROR, "parameter numbers range from $1 to $" + MAX_PARAMETER_NUMBER);
+        }
+        return number;
+    }
+}

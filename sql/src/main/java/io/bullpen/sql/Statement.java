@@ -1,0 +1,121 @@
+package io.bullpen.sql;
+
+import io.bullpen.plan.table.Table;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement. Queries and expressions remain text, because their meaning depends on the catalog. */
+public sealed interface Statement {
+    /** The kinds of named objects. */
+    enum ObjectKind {
+        TABLE,
+        QUERY,
+        USER
+    }
+
+    /** Creates a table. The partition count of a declared source partitioning is 0 until the topic is described. */
+    record CreateTable(Table table, boolean ifNotExists) implements Statement {}
+
+    /** Creates a standing query. */
+    record CreateQuery(String name, QueryOptions options, SqlText query, boolean orReplace, boolean ifNotExists)
+            implements Statement {}
+
+    /** Drops a table, a query or a user. */
+    record Drop(ObjectKind kind, String name, boolean ifExists) implements Statement {}
+
+    /** Shows a list or a setting. {@code subject} is the lower-case words after SHOW, joined by spaces. */
+    record Show(String subject) implements Statement {}
+
+    /** Describes a table or a query. {@code kind} is null if the statement names none. */
+    record Describe(@Nullable ObjectKind kind, String name) implements Statement {}
+
+    /** Explains a query that is not in the catalog. */
+    record Explain(QueryOptions options, SqlText query) implements Statement {}
+
+    /** Explains a standing query. */
+    record ExplainQuery(String name, boolean analyze) implements Statement {}
+
+    /** Raises the watermark of {@code partition}, or of every partition if it is null. */
+    record AdvanceWatermark(
+            String table, long timeNanos, @Nullable Integer partition, boolean force) implements Statement {}
+
+    /** Refreshes the statistics of {@code table}, or of every stream if it is null. */
+    record Analyze(@Nullable String table) implements Statement {}
+
+    /** Resumes a suspended query. */
+    record ResumeQuery(String name) implements Statement {}
+
+    /** Loads rows from the client. Empty {@code columns} mean all columns. */
+    record CopyIn(String table, List<String> columns, CopyOptions options) implements Statement {}
+
+    /** Sends the rows of a {@link Select} or a {@link Subscribe} to the client. */
+    record CopyOut(Statement source, CopyOptions options) implements Statement {}
+
+    /** Inserts rows of constant expressions. Empty {@code columns} mean all columns. */
+    record Insert(String table, List<String> columns, List<List<SqlText>> rows) implements Statement {}
+
+    /** Assigns expressions, by column name, in the rows that satisfy {@code filter}. */
+    record Update(
+            String table,
+            Map<String, SqlText> assignments,
+            @Nullable SqlText filter) implements Statement {}
+
+    /** Deletes the rows that satisfy {@code filter}. */
+    record Delete(String table, @Nullable SqlText filter) implements Statement {}
+
+    /** Deletes all rows. */
+    record Truncate(String table) implements Statement {}
+
+    /** Runs a query once. See {@link QueryTranslator#translateSelect}. */
+    record Select(SqlText query) implements Statement {}
+
+    /** Streams committed results. {@code position} is the string, number or lower-case word after FROM. */
+    record Subscribe(
+            String query,
+            @Nullable SqlText filter,
+            @Nullable String position) implements Statement {}
+
+    /** Creates a user. */
+    record CreateUser(String name, String password, boolean administrator) implements Statement {
+        @Override
+        public String toString() {
+            return "CreateUser[name=" + name + "]";
+        }
+    }
+
+    /** Changes the attributes that are not null. */
+    record AlterUser(
+            String name,
+            @Nullable String password,
+            @Nullable Boolean administrator) implements Statement {
+        @Override
+        public String toString() {
+            return "AlterUser[name=" + name + "]";
+        }
+    }
+
+    /** Sets a session parameter, or resets it if {@code value} is null. */
+    record SetParameter(String name, @Nullable String value) implements Statement {}
+
+    /** Starts a transaction block. */
+    record Begin() implements Statement {}
+
+    /** Commits a transaction block. */
+    record Commit() implements Statement {}
+
+    /** Rolls back a transaction block. */
+    record Rollback() implements Statement {}
+
+    /** Opens a cursor over a {@link Select} or a {@link Subscribe}. */
+    record DeclareCursor(String name, Statement source) implements Statement {}
+
+    /** Reads from a cursor. {@code rowCount} is {@code Long.MAX_VALUE} for ALL. */
+    record Fetch(String cursor, long rowCount) implements Statement {}
+
+    /** Closes the cursor {@code name}, or all cursors if it is null. */
+    record CloseCursor(@Nullable String name) implements Statement {}
+
+    /** Releases the prepared statement {@code name}, or all of them if it is null. */
+    record Deallocate(@Nullable String name) implements Statement {}
+}
