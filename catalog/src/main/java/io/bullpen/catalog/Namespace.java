@@ -14,6 +14,10 @@ public record Namespace(String prefix) {
         return new LogPartition(prefix + ".positions", 0);
     }
 
+    public LogPartition getLeasePartition() {
+        return new LogPartition(prefix + ".lease", 0);
+    }
+
     public LogPartition getErrorPartition() {
         return new LogPartition(prefix + ".errors", 0);
     }

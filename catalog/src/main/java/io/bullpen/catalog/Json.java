@@ -1,0 +1,42 @@
+package io.bullpen.catalog;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.data.ByteSlice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Converts records to and from JSON. A value of a sealed type is tagged with the simple name of its class. */
+public final class Json {
+    private final ObjectMapper mapper = new ObjectMapper()
+            .setVisibility(PropertyAccessor.GETTER, JsonAutoDetect.Visibility.NONE)
+            .setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE)
+            .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY);
+
+    public Json(Class<?>... sealedTypes) {
+        for (Class<?> type : sealedTypes) {
+            mapper.addMixIn(type, Tagged.class).registerSubtypes(type.getPermittedSubclasses());
+        }
+    }
+
+    public ByteSlice encodeValue(Object value) {
+        try {
+            return ByteSlice.of(mapper.writeValueAsBytes(value));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    public <T> T decodeValue(ByteSlice bytes, Class<T> type) {
+        try {
+            return mapper.readValue(bytes.array(), bytes.offset(), bytes.length(), type);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+    private interface Tagged {}
+}

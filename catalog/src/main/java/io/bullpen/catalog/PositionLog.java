@@ -1,0 +1,133 @@
+package io.bullpen.catalog;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Position;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.physical.StandingQuery;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * The compacted partition in which writers commit their positions, and task 0 commits complete checkpoints. It has
+ * one key per task and one per dataflow, so its size does not depend on the number of queries or the length of a run.
+ */
+public final class PositionLog {
+    private static final Json JSON = new Json(Progress.class);
+
+    private PositionLog() {}
+
+    /** A record of the position topic. */
+    public sealed interface Progress {
+        int generation();
+    }
+
+    /** Every output that {@code task} writes is committed below {@code position}, as are these side outputs. */
+    public record WriterProgress(int generation, int task, Position position, Map<Integer, Long> sideOutputOffsets)
+            implements Progress {}
+
+    /** The dataflow's last complete checkpoint. */
+    public record CheckpointProgress(int generation, Checkpoint checkpoint) implements Progress {}
+
+    public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
+        String key = dataflowId + "/" + (progress instanceof WriterProgress writer ? writer.task() : "checkpoint");
+        // Compaction keeps one record per key, and a checkpoint of 1,000 tasks fits one record only when compressed.
+        ByteSlice value = compressValue(JSON.encodeValue(progress));
+        return StoredFormat.POSITION.encodeRecords(namespace.getPositionPartition(), key, value);
+    }
+
+    /**
+     * Computes where the inactive {@code generation} starts. The writers of its predecessor must have been fenced.
+     *
+     * @param queries the queries of the dataflow
+     */
+    public static CompletableFuture<Generation.Recovery> readRecovery(
+            LogService log, Namespace namespace, int dataflowId, Generation generation, List<QueryEntry> queries) {
+        Map<String, ByteSlice> latestByKey = new TreeMap<>();
+        String keyPrefix = dataflowId + "/";
+        Consumer<RecordCursor> visitor = record -> {
+            String key =
+                    Objects.requireNonNullElse(record.getKey(), ByteSlice.EMPTY).decodeUtf8();
+            ByteWriter value = new ByteWriter();
+            if (key.startsWith(keyPrefix) && StoredFormat.POSITION.decodeRecord(record, value)) {
+                latestByKey.put(key, value.toSlice());
+            }
+        };
+        return PartitionScanner.scanAll(log, Runnable::run, namespace.getPositionPartition(), visitor)
+                .thenApply(_ -> {
+                    List<Progress> committed = latestByKey.values().stream()
+                            .map(value -> JSON.decodeValue(decompressValue(value), Progress.class))
+                            .filter(progress -> progress.generation()
+                                    == generation.recovery().generationNumber())
+                            .toList();
+                    return computeRecovery(generation, committed, queries);
+                });
+    }
+
+    private static Generation.Recovery computeRecovery(
+            Generation generation, List<Progress> committed, List<QueryEntry> queries) {
+        Generation.Recovery inherited = generation.recovery();
+        Checkpoint checkpoint = inherited.checkpoint();
+        Map<Integer, Long> sideOutputOffsets = new TreeMap<>(inherited.sideOutputOffsets());
+        Map<Integer, Position> positionsByTask = new HashMap<>();
+        for (Progress progress : committed) {
+            switch (progress) {
+                case CheckpointProgress complete -> checkpoint = complete.checkpoint();
+                case WriterProgress writer -> {
+                    positionsByTask.put(writer.task(), writer.position());
+                    writer.sideOutputOffsets()
+                            .forEach((partition, offset) -> sideOutputOffsets.merge(partition, offset, Math::max));
+                }
+            }
+        }
+        OutputPositions inheritedPositions = new OutputPositions(inherited.outputs());
+        List<Generation.OutputPosition> outputs = new ArrayList<>();
+        for (QueryEntry entry : queries) {
+            StandingQuery query = entry.query();
+            for (int output = StandingQuery.ERROR_OUTPUT; output < query.partitionCount(); output++) {
+                int task = query.getWriterTask(output, generation.tasks().size());
+                // A writer that failed during its replay is behind the position that it inherited.
+                Position position = Position.max(
+                        inheritedPositions.getPosition(query.id(), output),
+                        positionsByTask.getOrDefault(task, Position.BEGINNING));
+                if (position.isAbove(checkpoint.position())) {
+                    outputs.add(new Generation.OutputPosition(query.id(), output, position));
+                }
+            }
+        }
+        return new Generation.Recovery(generation.number(), checkpoint, outputs, sideOutputOffsets);
+    }
+
+    private static ByteSlice compressValue(ByteSlice value) {
+        return filterBytes(value, DeflaterInputStream::new);
+    }
+
+    private static ByteSlice decompressValue(ByteSlice value) {
+        return filterBytes(value, InflaterInputStream::new);
+    }
+
+    private static ByteSlice filterBytes(ByteSlice value, UnaryOperator<InputStream> filter) {
+        try (InputStream stream =
+                filter.apply(new ByteArrayInputStream(value.array(), value.offset(), value.length()))) {
+            return ByteSlice.of(stream.readAllBytes());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

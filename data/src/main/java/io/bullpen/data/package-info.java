@@ -1,0 +1,2 @@
+/** SQL types, column vectors, exact arithmetic and byte buffers. */
+package io.bullpen.data;

@@ -1,0 +1,2 @@
+/** A partitioned, transactional log, reduced to the operations that the engine needs. */
+package io.bullpen.environment.log;
