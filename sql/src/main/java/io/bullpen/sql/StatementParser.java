@@ -1,10 +1,168 @@
 package io.bullpen.sql;
 
-/** Parses one statement. */
-public final class StatementParser {
-    private StatementParser() {}
+import io.bullpen.sql.lexer.Token;
+import io.bullpen.sql.lexer.TokenCursor;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
+/** Parses one statement by recursive descent. Embedded queries and expressions are only delimited here. */
+public final class StatementParser {
+    private static final String STATEMENT_KEYWORDS = "SELECT, CREATE, DROP, ALTER, SHOW, DESCRIBE, EXPLAIN, ANALYZE,"
+            + " SUBSCRIBE, COPY, INSERT, UPDATE, DELETE or TRUNCATE";
+
+    private final TokenCursor cursor;
+    private final DefinitionParser definitions;
+    private final DataStatementParser data;
+
+    private StatementParser(TokenCursor cursor) {
+        this.cursor = cursor;
+        this.data = new DataStatementParser(cursor);
+        this.definitions = new DefinitionParser(cursor, data);
+    }
+
+    /** Parses {@code text}, which may end with a semicolon. */
     public static Statement parseStatement(SqlText text) {
-        throw new UnsupportedOperationException("parseStatement");
+        TokenCursor cursor = new TokenCursor(text.text(), text.offset());
+        Statement statement = new StatementParser(cursor).readStatement();
+        if (!cursor.isAtEnd()) {
+            throw cursor.createSyntaxError("the end of the statement");
+        }
+        return statement;
+    }
+
+    private Statement readStatement() {
+        if (data.isAtRowSource()) {
+            return data.readRowSource();
+        }
+        Token keyword = cursor.readToken(Token.Kind.WORD, STATEMENT_KEYWORDS);
+        return switch (keyword.value()) {
+            case "create" -> definitions.readCreate();
+            case "drop" -> definitions.readDrop();
+            case "alter" -> definitions.readAlter();
+            case "describe", "desc" -> definitions.readDescribe();
+            case "explain" -> definitions.readExplain();
+            case "analyze" -> readAnalyze();
+            case "show" -> readShow();
+            case "copy" -> data.readCopy();
+            case "insert" -> data.readInsert();
+            case "update" -> data.readUpdate();
+            case "delete" -> data.readDelete();
+            case "truncate" -> data.readTruncate();
+            case "set" -> readSet();
+            case "reset" -> new Statement.SetParameter(readParameterName(), null);
+            case "begin" -> readBegin();
+            case "start" -> {
+                cursor.expectTokens("transaction");
+                yield readBegin();
+            }
+            case "commit", "end" -> readTransactionEnd(new Statement.Commit());
+            case "rollback", "abort" -> readTransactionEnd(new Statement.Rollback());
+            case "declare" -> readDeclare();
+            case "fetch" -> readFetch();
+            case "close" -> new Statement.CloseCursor(readNameOrAll());
+            case "deallocate" -> {
+                cursor.tryConsume("prepare");
+                yield new Statement.Deallocate(readNameOrAll());
+            }
+            default -> throw cursor.createSyntaxError(keyword, "expected " + STATEMENT_KEYWORDS);
+        };
+    }
+
+    private Statement readAnalyze() {
+        cursor.tryConsume("table");
+        return new Statement.Analyze(cursor.isAtEnd() ? null : data.readTableName());
+    }
+
+    private Statement readShow() {
+        StringJoiner subject = new StringJoiner(" ");
+        do {
+            subject.add(cursor.readIdentifier("TABLES, QUERIES, WORKERS, WATERMARKS or a parameter")
+                    .value());
+        } while (cursor.peekToken().isIdentifier());
+        return new Statement.Show(subject.toString().toLowerCase(Locale.ROOT));
+    }
+
+    private Statement readSet() {
+        skipWords("session", "local");
+        String name = readParameterName();
+        skipWords("=", "to");
+        if (cursor.tryConsume("default")) {
+            return new Statement.SetParameter(name, null);
+        }
+        boolean isString = cursor.peekToken().kind() == Token.Kind.STRING
+                && cursor.peekToken(1).kind() == Token.Kind.END;
+        return new Statement.SetParameter(
+                name,
+                isString ? cursor.readToken().value() : data.readFragment().text());
+    }
+
+    private String readParameterName() {
+        if (cursor.tryConsume("time", "zone")) {
+            return "timezone";
+        }
+        StringJoiner name = new StringJoiner(".");
+        do {
+            name.add(cursor.readIdentifier("a parameter name").value().toLowerCase(Locale.ROOT));
+        } while (cursor.tryConsume("."));
+        return name.toString();
+    }
+
+    private Statement readBegin() {
+        skipWords("work", "transaction");
+        skipWords(
+                "isolation",
+                "level",
+                "serializable",
+                "repeatable",
+                "read",
+                "committed",
+                "uncommitted",
+                "write",
+                "only",
+                "not",
+                "deferrable",
+                ",");
+        return new Statement.Begin();
+    }
+
+    private Statement readTransactionEnd(Statement statement) {
+        skipWords("work", "transaction");
+        return statement;
+    }
+
+    private Statement readDeclare() {
+        String name = cursor.readIdentifier("a cursor name").value();
+        cursor.tryConsume("no", "scroll");
+        cursor.expectTokens("cursor");
+        skipWords("with", "without", "hold");
+        cursor.expectTokens("for");
+        return new Statement.DeclareCursor(name, data.readRowSource());
+    }
+
+    private Statement readFetch() {
+        skipWords("forward", "next");
+        long rowCount = 1;
+        if (cursor.tryConsume("all")) {
+            rowCount = Long.MAX_VALUE;
+        } else if (cursor.peekToken().kind() == Token.Kind.NUMBER) {
+            rowCount = cursor.readInteger("the row count", 0, Integer.MAX_VALUE);
+        }
+        skipWords("from", "in");
+        return new Statement.Fetch(cursor.readIdentifier("a cursor name").value(), rowCount);
+    }
+
+    private @Nullable String readNameOrAll() {
+        return cursor.tryConsume("all")
+                ? null
+                : cursor.readIdentifier("a name or ALL").value();
+    }
+
+    /** Skips optional words that do not change the meaning of a statement. */
+    private void skipWords(String... words) {
+        while (Arrays.stream(words).anyMatch(cursor.peekToken()::matches)) {
+            cursor.readToken();
+        }
     }
 }

@@ -1,10 +1,13 @@
 package io.bullpen.sql.lexer;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
 
 /** Splits SQL text into tokens. It accepts any text, so that a script can be split before it is validated. */
 public final class Lexer {
+    private static final List<String> SYMBOL_PAIRS = List.of("::", "<=", ">=", "<>", "!=", "||", "=>");
+
     private final String text;
     private final int offset;
     private int index;
@@ -51,7 +54,8 @@ public final class Lexer {
             index++;
             skipWhile(Lexer::isDigit);
         } else {
-            index += text.startsWith("::", index) ? 2 : Character.charCount(text.codePointAt(index));
+            boolean isPair = SYMBOL_PAIRS.stream().anyMatch(pair -> text.startsWith(pair, start));
+            index += isPair ? 2 : Character.charCount(text.codePointAt(index));
         }
         return createToken(kind, text.substring(start, index), start);
     }

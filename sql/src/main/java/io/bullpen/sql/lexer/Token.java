@@ -17,7 +17,7 @@ public record Token(Kind kind, String value, int start, int end) {
         NUMBER,
         /** A placeholder such as {@code $1}. */
         PARAMETER,
-        /** One punctuation character, or {@code ::}. */
+        /** An operator or a punctuation character. */
         SYMBOL,
         /** A quoted token or comment that is still open at the end of the text. */
         UNTERMINATED,
@@ -34,6 +34,6 @@ public record Token(Kind kind, String value, int start, int end) {
     }
 
     public QueryException createError(SqlState state, String message) {
-        return new QueryException(state, message, start + 1);
+        return new QueryException(state, message, Math.max(start + 1, 0));
     }
 }

@@ -1,0 +1,109 @@
+package io.bullpen.sql;
+
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.lexer.Token;
+import io.bullpen.sql.lexer.TokenCursor;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the options of COPY, in parentheses or in PostgreSQL's older form {@code CSV HEADER DELIMITER AS ';'}. */
+final class CopyOptionsParser {
+    private final TokenCursor cursor;
+    private boolean csv;
+    private boolean header;
+    private boolean replace;
+    private char quote = '"';
+    private @Nullable Character delimiter;
+    private @Nullable Character escape;
+    private @Nullable String nullText;
+
+    CopyOptionsParser(TokenCursor cursor) {
+        this.cursor = cursor;
+    }
+
+    CopyOptions readOptions() {
+        cursor.tryConsume("with");
+        if (cursor.peekToken().matches("(")) {
+            cursor.forEachElement(this::readOption);
+        } else {
+            while (!cursor.isAtEnd()) {
+                readOption();
+            }
+        }
+        char separator = Objects.requireNonNullElse(delimiter, csv ? ',' : '\t');
+        char escapeCharacter = Objects.requireNonNullElse(escape, quote);
+        if (csv && (separator == quote || separator == escapeCharacter)) {
+            throw cursor.peekToken()
+                    .createError(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "DELIMITER '%c' must differ from QUOTE and ESCAPE".formatted(separator));
+        }
+        String nullValue = Objects.requireNonNullElse(nullText, csv ? "" : "\\N");
+        return new CopyOptions(csv, header, separator, quote, escapeCharacter, nullValue, replace);
+    }
+
+    private void readOption() {
+        Token name = cursor.readIdentifier("a COPY option");
+        switch (name.value()) {
+            case "format" -> csv = readChoice("csv", "text").equals("csv");
+            case "csv" -> csv = true;
+            case "header" -> header = readBoolean();
+            case "replace" -> replace = readBoolean();
+            case "delimiter" -> delimiter = readCharacter();
+            case "quote" -> quote = readCharacter();
+            case "escape" -> escape = readCharacter();
+            case "null" -> nullText = readString();
+            case "encoding" -> readChoice("utf8", "utf-8");
+            default ->
+                throw cursor.createSyntaxError(
+                        name, "expected FORMAT, HEADER, DELIMITER, QUOTE, ESCAPE, NULL, ENCODING or REPLACE");
+        }
+    }
+
+    private String readChoice(String... choices) {
+        Token token = cursor.readToken();
+        String choice = token.value().toLowerCase(Locale.ROOT);
+        if (!List.of(choices).contains(choice)) {
+            throw token.createError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "COPY does not support \"%s\"; use %s".formatted(token.value(), String.join(" or ", choices)));
+        }
+        return choice;
+    }
+
+    /** Reads an optional Boolean value. An option without one is true. */
+    private boolean readBoolean() {
+        String value = cursor.peekToken().value().toLowerCase(Locale.ROOT);
+        boolean isFalse = Set.of("false", "off", "0").contains(value);
+        if (isFalse || Set.of("true", "on", "1").contains(value)) {
+            cursor.readToken();
+        }
+        return !isFalse;
+    }
+
+    private char readCharacter() {
+        Token token = cursor.peekToken();
+        String value = readString();
+        if (value.length() != 1 || value.equals("\n") || value.equals("\r")) {
+            throw token.createError(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "COPY option cannot be '%s'; use one character other than a line break, or E'\\t' for a tab"
+                            .formatted(value));
+        }
+        return value.charAt(0);
+    }
+
+    private String readString() {
+        cursor.tryConsume("as");
+        boolean escaped = cursor.tryConsume("e");
+        Token token = cursor.readToken(Token.Kind.STRING, "a string in single quotes");
+        try {
+            return escaped ? token.value().translateEscapes() : token.value();
+        } catch (IllegalArgumentException _) {
+            throw cursor.createSyntaxError(token, "write \\\\ for a backslash");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.bullpen.sql;
+
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.Statement.ObjectKind;
+import io.bullpen.sql.lexer.Timestamps;
+import io.bullpen.sql.lexer.Token;
+import io.bullpen.sql.lexer.TokenCursor;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** Parses the statements that define or inspect tables, queries and users, after their first keyword. */
+final class DefinitionParser {
+    /** Names become part of topic names. A dot is excluded because Kafka lets it collide with an underscore. */
+    private static final Pattern OBJECT_NAME = Pattern.compile("[a-zA-Z0-9_-]{1,128}");
+
+    private final TokenCursor cursor;
+    private final DataStatementParser data;
+
+    DefinitionParser(TokenCursor cursor, DataStatementParser data) {
+        this.cursor = cursor;
+        this.data = data;
+    }
+
+    Statement readCreate() {
+        if (cursor.peekToken().matches("or") || cursor.peekToken().matches("query")) {
+            return readCreateQuery();
+        }
+        if (readObjectKind() == ObjectKind.TABLE) {
+            boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
+            return new Statement.CreateTable(new TableParser(cursor, readNewName()).readTable(), ifNotExists);
+        }
+        Statement.AlterUser user = readUserAttributes();
+        String password = user.password();
+        if (password == null) {
+            throw cursor.createSyntaxError("PASSWORD");
+        }
+        return new Statement.CreateUser(user.name(), password, Objects.requireNonNullElse(user.administrator(), false));
+    }
+
+    private Statement.CreateQuery readCreateQuery() {
+        boolean orReplace = cursor.tryConsume("or", "replace");
+        cursor.expectTokens("query");
+        boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+        String name = readNewName().value();
+        QueryOptions options = QueryOptions.readOptions(cursor);
+        cursor.expectTokens("as");
+        return new Statement.CreateQuery(name, options, data.readQuery(), orReplace, ifNotExists);
+    }
+
+    Statement readDrop() {
+        ObjectKind kind = readObjectKind();
+        boolean ifExists = cursor.tryConsume("if", "exists");
+        return new Statement.Drop(kind, readName(), ifExists);
+    }
+
+    Statement readAlter() {
+        return switch (readObjectKind()) {
+            case TABLE -> readAdvanceWatermark();
+            case USER -> readUserAttributes();
+            case QUERY -> {
+                String name = readName();
+                cursor.expectTokens("resume");
+                yield new Statement.ResumeQuery(name);
+            }
+        };
+    }
+
+    private Statement readAdvanceWatermark() {
+        String table = data.readTableName();
+        cursor.expectTokens("advance", "watermark", "to");
+        cursor.tryConsume("timestamp");
+        long timeNanos =
+                Timestamps.parseTimestamp(cursor.readToken(Token.Kind.STRING, "TIMESTAMP '2027-01-08 21:00:00'"));
+        Integer partition =
+                cursor.tryConsume("partition") ? cursor.readInteger("the partition", 0, Integer.MAX_VALUE) : null;
+        return new Statement.AdvanceWatermark(table, timeNanos, partition, cursor.tryConsume("force"));
+    }
+
+    private Statement.AlterUser readUserAttributes() {
+        String name = readName();
+        cursor.tryConsume("with");
+        String password = null;
+        Boolean administrator = null;
+        do {
+            if (cursor.tryConsume("password")) {
+                password = readPassword();
+            } else if (cursor.tryConsume("superuser")) {
+                administrator = true;
+            } else if (cursor.tryConsume("nosuperuser")) {
+                administrator = false;
+            } else {
+                throw cursor.peekToken()
+                        .createError(
+                                SqlState.SYNTAX_ERROR, "syntax error; expected PASSWORD, SUPERUSER or NOSUPERUSER");
+            }
+        } while (!cursor.isAtEnd());
+        return new Statement.AlterUser(name, password, administrator);
+    }
+
+    /** Unlike other syntax errors, those near a password do not quote the text. */
+    private String readPassword() {
+        Token password = cursor.readToken();
+        if (password.kind() != Token.Kind.STRING || password.value().isEmpty()) {
+            throw password.createError(
+                    SqlState.SYNTAX_ERROR, "syntax error; expected a non-empty password in single quotes");
+        }
+        return password.value();
+    }
+
+    Statement readDescribe() {
+        ObjectKind kind = cursor.peekToken(1).isIdentifier() ? readObjectKind() : null;
+        return new Statement.Describe(kind, data.readTableName());
+    }
+
+    Statement readExplain() {
+        boolean analyze = cursor.tryConsume("analyze");
+        if (cursor.tryConsume("query")) {
+            return new Statement.ExplainQuery(readName(), analyze);
+        }
+        if (analyze) {
+            throw cursor.peekToken()
+                    .createError(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "EXPLAIN ANALYZE reports on a running query; create it, then use EXPLAIN ANALYZE QUERY name");
+        }
+        if (cursor.tryConsume("create")) {
+            Statement.CreateQuery create = readCreateQuery();
+            return new Statement.Explain(create.options(), create.query());
+        }
+        cursor.tryConsume("plan", "for");
+        return new Statement.Explain(QueryOptions.DEFAULT, data.readQuery());
+    }
+
+    private ObjectKind readObjectKind() {
+        for (ObjectKind kind : ObjectKind.values()) {
+            if (cursor.tryConsume(kind.name().toLowerCase(Locale.ROOT))) {
+                return kind;
+            }
+        }
+        throw cursor.createSyntaxError("TABLE, QUERY or USER");
+    }
+
+    private String readName() {
+        return cursor.readIdentifier("a name").value();
+    }
+
+    private Token readNewName() {
+        Token name = cursor.readIdentifier("a name");
+        if (!OBJECT_NAME.matcher(name.value()).matches()) {
+            throw name.createError(
+                    SqlState.SYNTAX_ERROR,
+                    "name \"%s\" cannot be part of a topic name; use at most 128 ASCII letters, digits, _ and -"
+                            .formatted(name.value()));
+        }
+        return name;
+    }
+}

@@ -1,0 +1,96 @@
+package io.bullpen.sql;
+
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.sql.lexer.Token;
+import io.bullpen.sql.lexer.TokenCursor;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code WITH ('name' = 'value', ...)} clause of a table or a query. */
+final class OptionList {
+    private final SortedMap<String, Token> values = new TreeMap<>();
+
+    /** Reads the clause if it is next, and refuses options outside {@code knownNames}. */
+    OptionList(TokenCursor cursor, List<String> knownNames) {
+        if (cursor.peekToken(1).matches("(") && cursor.tryConsume("with")) {
+            cursor.forEachElement(() -> readOption(cursor, knownNames));
+        }
+    }
+
+    private void readOption(TokenCursor cursor, List<String> knownNames) {
+        Token key = cursor.readToken(Token.Kind.STRING, "an option name in single quotes");
+        String name = key.value().toLowerCase(Locale.ROOT);
+        if (!knownNames.contains(name)) {
+            throw key.createError(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "option '%s' is unknown; the options are '%s'".formatted(name, String.join("', '", knownNames)));
+        }
+        cursor.expectTokens("=");
+        Token value = cursor.peekToken().kind() == Token.Kind.NUMBER
+                ? cursor.readToken()
+                : cursor.readToken(Token.Kind.STRING, "an option value in single quotes");
+        if (values.put(name, value) != null) {
+            throw key.createError(SqlState.SYNTAX_ERROR, "option '%s' is repeated; set it once".formatted(name));
+        }
+    }
+
+    @Nullable
+    Token findToken(String name) {
+        return values.get(name);
+    }
+
+    /** Returns true if the option {@code name} is {@code keyword}, in any case. */
+    boolean hasValue(String name, String keyword) {
+        Token token = values.get(name);
+        return token != null && token.value().equalsIgnoreCase(keyword);
+    }
+
+    /**
+     * Returns the parsed option {@code name}, or null if it is absent.
+     *
+     * @param parser returns null for an invalid value
+     * @param expected describes the valid values
+     */
+    <T> @Nullable T findValue(String name, Function<String, @Nullable T> parser, String expected) {
+        Token token = values.get(name);
+        if (token == null) {
+            return null;
+        }
+        T value = parser.apply(token.value());
+        if (value == null) {
+            throw token.createError(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "option '%s' cannot be '%s'; use %s".formatted(name, token.value(), expected));
+        }
+        return value;
+    }
+
+    /** Returns the constant that the option names, with a hyphen for each underscore. */
+    <E extends Enum<E>> @Nullable E findConstant(String name, Class<E> type, String expected) {
+        return findValue(
+                name,
+                text -> Arrays.stream(type.getEnumConstants())
+                        .filter(constant -> constant.name().replace('_', '-').equalsIgnoreCase(text))
+                        .findFirst()
+                        .orElse(null),
+                expected);
+    }
+
+    @Nullable
+    DataFormat findFormat() {
+        return findConstant("format", DataFormat.class, "'json' or 'avro'");
+    }
+
+    SortedMap<String, String> toMap() {
+        SortedMap<String, String> written = new TreeMap<>();
+        values.forEach((name, token) -> written.put(name, token.value()));
+        return Collections.unmodifiableSortedMap(written);
+    }
+}
