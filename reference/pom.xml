@@ -23,6 +23,11 @@
       <artifactId>avro</artifactId>
     </dependency>
     <dependency>
+      <groupId>commons-codec</groupId>
+      <artifactId>commons-codec</artifactId>
+      <version>1.23.0</version>
+    </dependency>
+    <dependency>
       <groupId>io.bullpen</groupId>
       <artifactId>bullpen-sql</artifactId>
       <scope>test</scope>

@@ -1,0 +1,51 @@
+package io.bullpen.reference.execution;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of boxed values and its position in event order.
+ *
+ * @param partition the source partition, or -1 for a window result
+ * @param offset the source offset, or -1 for a window result
+ * @param key the values of the keys of the last keyed node that the row passed
+ */
+public record EventRow(
+        long timeNanos,
+        int partition,
+        long offset,
+        List<@Nullable Object> key,
+        @Nullable Object[] values) {
+    /** The order of source rows. */
+    public static final Comparator<EventRow> EVENT_ORDER = Comparator.comparingLong(EventRow::timeNanos)
+            .thenComparingInt(EventRow::partition)
+            .thenComparingLong(EventRow::offset);
+
+    public static EventRow ofSource(long timeNanos, int partition, long offset, @Nullable Object[] values) {
+        return new EventRow(timeNanos, partition, offset, List.of(), values);
+    }
+
+    static EventRow ofWindow(long endNanos, List<@Nullable Object> key, @Nullable Object[] values) {
+        return new EventRow(endNanos - 1, -1, -1, key, values);
+    }
+
+    public boolean isWindowResult() {
+        return partition < 0;
+    }
+
+    EventRow withValues(@Nullable Object[] newValues) {
+        return new EventRow(timeNanos, partition, offset, key, newValues);
+    }
+
+    EventRow withKey(List<@Nullable Object> newKey) {
+        return new EventRow(timeNanos, partition, offset, newKey, values);
+    }
+
+    EventRow appendValues(@Nullable Object[] appended) {
+        @Nullable Object[] all = Arrays.copyOf(values, values.length + appended.length);
+        System.arraycopy(appended, 0, all, values.length, appended.length);
+        return withValues(all);
+    }
+}

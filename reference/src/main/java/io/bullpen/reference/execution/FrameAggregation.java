@@ -1,0 +1,61 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.reference.expression.Interpreter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link LogicalNode.Over}. */
+final class FrameAggregation implements RowOperator {
+    private final List<OverCall> calls;
+    private final KeyedInput input;
+    private final Map<List<@Nullable Object>, FrameContents[]> framesByKey = new HashMap<>();
+
+    FrameAggregation(LogicalNode.Over node, Interpreter interpreter) {
+        calls = node.calls();
+        input = new KeyedInput(
+                interpreter.bindExpressions(node.keys()),
+                calls.stream()
+                        .map(OverCall::aggregate)
+                        .map(interpreter::bindArgument)
+                        .toList());
+    }
+
+    @Override
+    public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
+        KeyedInput.forEachTime(input.evaluateRows(rows, output), peers -> {
+            // A RANGE frame ends at the last row with the current event time, and a ROWS frame at the current row.
+            peers.forEach(entry -> appendRow(entry, Frame.Unit.RANGE));
+            for (KeyedInput.Entry entry : peers) {
+                appendRow(entry, Frame.Unit.ROWS);
+                output.addRow(entry.row().appendValues(computeResults(entry)));
+            }
+        });
+    }
+
+    private void appendRow(KeyedInput.Entry entry, Frame.Unit unit) {
+        for (int index = 0; index < calls.size(); index++) {
+            if (calls.get(index).frame().unit() == unit) {
+                getFrames(entry)[index].appendRow(entry.row().timeNanos(), entry.arguments()[index]);
+            }
+        }
+    }
+
+    private @Nullable Object[] computeResults(KeyedInput.Entry entry) {
+        FrameContents[] frames = getFrames(entry);
+        @Nullable Object[] results = new Object[frames.length];
+        for (int index = 0; index < results.length; index++) {
+            results[index] = frames[index].computeResult(entry.arguments()[index]);
+        }
+        return results;
+    }
+
+    private FrameContents[] getFrames(KeyedInput.Entry entry) {
+        return framesByKey.computeIfAbsent(
+                entry.row().key(), _ -> calls.stream().map(FrameContents::new).toArray(FrameContents[]::new));
+    }
+}

@@ -1,0 +1,57 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.reference.expression.BoxedValues;
+import io.bullpen.reference.expression.Interpreter;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link LogicalNode.WindowTopN}. The results of one window are the rows with one event time. */
+final class GroupRanking implements RowOperator {
+    private final LogicalNode.WindowTopN node;
+    private final KeyedInput input;
+
+    GroupRanking(LogicalNode.WindowTopN node, Interpreter interpreter) {
+        this.node = node;
+        input = new KeyedInput(
+                interpreter.bindExpressions(node.keys()),
+                node.order().stream()
+                        .map(SortKey::expression)
+                        .map(interpreter::bindExpression)
+                        .toList());
+    }
+
+    @Override
+    public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
+        KeyedInput.forEachTime(input.evaluateRows(rows, output), entries -> {
+            Map<List<@Nullable Object>, Long> rowCounts = new HashMap<>();
+            // The sort is stable, so ties stay in event order.
+            for (KeyedInput.Entry entry :
+                    entries.stream().sorted(this::compareEntries).toList()) {
+                long rank = rowCounts.merge(entry.row().key(), 1L, Long::sum);
+                if (rank <= node.limit()) {
+                    output.addRow(entry.row().appendValues(new Object[] {rank}));
+                }
+            }
+        });
+    }
+
+    private int compareEntries(KeyedInput.Entry left, KeyedInput.Entry right) {
+        int order = BoxedValues.compareKeys(left.row().key(), right.row().key());
+        for (int index = 0; order == 0 && index < node.order().size(); index++) {
+            order = createComparator(node.order().get(index))
+                    .compare(left.arguments()[index], right.arguments()[index]);
+        }
+        return order;
+    }
+
+    private static Comparator<@Nullable Object> createComparator(SortKey key) {
+        Comparator<Object> ascending = BoxedValues::compareValues;
+        Comparator<Object> directed = key.descending() ? ascending.reversed() : ascending;
+        return key.nullsFirst() ? Comparator.nullsFirst(directed) : Comparator.nullsLast(directed);
+    }
+}

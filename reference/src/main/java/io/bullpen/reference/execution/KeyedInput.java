@@ -1,0 +1,45 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.data.EvaluationError;
+import io.bullpen.reference.expression.BoxedValues;
+import io.bullpen.reference.expression.Evaluator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the keys and arguments of a keyed node, and removes the rows that have an error in any of them. */
+record KeyedInput(List<Evaluator> keys, List<Evaluator> arguments) {
+    /** A row that carries the node's key, and the values of the arguments. */
+    record Entry(EventRow row, @Nullable Object[] arguments) {}
+
+    List<Entry> evaluateRows(List<EventRow> rows, RowOutput output) {
+        List<Entry> entries = new ArrayList<>(rows.size());
+        for (EventRow row : rows) {
+            @Nullable Object[] keyValues = Evaluator.evaluateAll(keys, row.values());
+            @Nullable Object[] argumentValues = Evaluator.evaluateAll(arguments, row.values());
+            EvaluationError error =
+                    BoxedValues.mergeError(BoxedValues.findError(keyValues), BoxedValues.findError(argumentValues));
+            if (error == null) {
+                entries.add(new Entry(row.withKey(Arrays.asList(keyValues)), argumentValues));
+            } else {
+                output.removeRow(row, error);
+            }
+        }
+        return entries;
+    }
+
+    /** Calls {@code action} with each run of {@code entries} that have one event time. */
+    static void forEachTime(List<Entry> entries, Consumer<List<Entry>> action) {
+        int start = 0;
+        for (int end = 1; end <= entries.size(); end++) {
+            if (end == entries.size()
+                    || entries.get(end).row().timeNanos()
+                            != entries.get(start).row().timeNanos()) {
+                action.accept(entries.subList(start, end));
+                start = end;
+            }
+        }
+    }
+}

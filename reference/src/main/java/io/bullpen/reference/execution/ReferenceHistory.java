@@ -1,0 +1,63 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.table.ReferenceTable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Every version of every row of a reference table. It is immutable once constructed. */
+final class ReferenceHistory {
+    private final ReferenceTable table;
+    private final Map<List<@Nullable Object>, Version> latestVersions = new HashMap<>();
+
+    /** The row that is valid from {@code timeNanos}, which is null after a deletion. */
+    private record Version(
+            long timeNanos,
+            @Nullable Object @Nullable [] row,
+            @Nullable Version previous) {}
+
+    ReferenceHistory(ReferenceEntry entry) {
+        table = entry.table();
+        for (ReferenceEntry.Change change : entry.changes()) {
+            long timeNanos = change.timeNanos();
+            if (change.truncate()) {
+                latestVersions.replaceAll((_, previous) -> new Version(timeNanos, null, previous));
+            }
+            for (List<@Nullable String> texts : change.deletedRows()) {
+                latestVersions.compute(
+                        extractKey(parseRow(texts)), (_, previous) -> new Version(timeNanos, null, previous));
+            }
+            for (List<@Nullable String> texts : change.upsertedRows()) {
+                @Nullable Object[] row = parseRow(texts);
+                latestVersions.compute(extractKey(row), (_, previous) -> new Version(timeNanos, row, previous));
+            }
+        }
+    }
+
+    @Nullable
+    Object @Nullable [] findRow(List<@Nullable Object> key, long timeNanos) {
+        Version version = latestVersions.get(key);
+        while (version != null && version.timeNanos() > timeNanos) {
+            version = version.previous();
+        }
+        return version == null ? null : version.row();
+    }
+
+    private @Nullable Object[] parseRow(List<@Nullable String> texts) {
+        @Nullable Object[] row = new Object[texts.size()];
+        for (int index = 0; index < row.length; index++) {
+            row[index] =
+                    new Literal(texts.get(index), table.columns().get(index).type()).toValue();
+        }
+        return row;
+    }
+
+    private List<@Nullable Object> extractKey(@Nullable Object[] row) {
+        return Arrays.asList(
+                table.primaryKeyIndexes().stream().map(index -> row[index]).toArray());
+    }
+}

@@ -1,0 +1,133 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.data.Column;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.reference.expression.BoxedValues;
+import io.bullpen.reference.expression.Evaluator;
+import io.bullpen.reference.expression.Interpreter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the operators of logical nodes. Those that it defines itself have no state. */
+final class RowOperators {
+    private final Map<String, ReferenceEntry> references;
+    private final Map<String, ReferenceHistory> histories = new HashMap<>();
+
+    RowOperators(Map<String, ReferenceEntry> references) {
+        this.references = references;
+    }
+
+    RowOperator createOperator(LogicalNode node, long startNanos) {
+        return switch (node) {
+            case LogicalNode.Scan _ -> createScan(startNanos);
+            case LogicalNode.Filter filter -> createFilter(filter);
+            case LogicalNode.Project project -> createProject(project);
+            case LogicalNode.LookupJoin join -> createJoin(join);
+            case LogicalNode.Over over -> new FrameAggregation(over, createInterpreter(over.input()));
+            case LogicalNode.WindowAggregate aggregate ->
+                new GroupAggregation(aggregate, createInterpreter(aggregate.input()), startNanos);
+            case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));
+        };
+    }
+
+    /** Creates the last operator of a query, which removes the rows that have an error in a column. */
+    static RowOperator createResultCheck() {
+        return (rows, _, output) -> rows.forEach(row -> {
+            EvaluationError error = BoxedValues.findError(row.values());
+            if (error == null) {
+                output.addRow(row);
+            } else {
+                output.removeRow(row, error);
+            }
+        });
+    }
+
+    static Interpreter createInterpreter(LogicalNode input) {
+        return new Interpreter(streamColumnNames(input).toList());
+    }
+
+    static List<Expression> listExpressions(List<NamedExpression> columns) {
+        return columns.stream().map(NamedExpression::expression).toList();
+    }
+
+    private static RowOperator createScan(long startNanos) {
+        return (rows, watermarkNanos, output) -> rows.forEach(row -> {
+            if (row.timeNanos() >= startNanos && row.timeNanos() < watermarkNanos) {
+                output.addRow(row);
+            }
+        });
+    }
+
+    private static RowOperator createFilter(LogicalNode.Filter filter) {
+        Evaluator predicate = createInterpreter(filter.input()).bindExpression(filter.predicate());
+        return (rows, _, output) -> rows.forEach(row -> {
+            Object condition = predicate.evaluateRow(row.values());
+            if (condition instanceof EvaluationError error) {
+                output.removeRow(row, error);
+            } else if (BoxedValues.isTrue(condition)) {
+                output.addRow(row);
+            }
+        });
+    }
+
+    private static RowOperator createProject(LogicalNode.Project project) {
+        List<Evaluator> columns =
+                createInterpreter(project.input()).bindExpressions(listExpressions(project.columns()));
+        return (rows, _, output) ->
+                rows.forEach(row -> output.addRow(row.withValues(Evaluator.evaluateAll(columns, row.values()))));
+    }
+
+    private RowOperator createJoin(LogicalNode.LookupJoin join) {
+        List<Evaluator> keys = createInterpreter(join.input()).bindExpressions(join.keys());
+        ReferenceHistory history = histories.computeIfAbsent(
+                join.table().name(), name -> new ReferenceHistory(Objects.requireNonNull(references.get(name), name)));
+        @Nullable Object[] nulls = new Object[join.columnNames().size()];
+        return (rows, _, output) -> rows.forEach(row -> {
+            @Nullable Object[] key = Evaluator.evaluateAll(keys, row.values());
+            EvaluationError error = BoxedValues.findError(key);
+            Object[] match = history.findRow(Arrays.asList(key), row.timeNanos());
+            if (error != null) {
+                output.removeRow(row, error);
+            } else if (match != null) {
+                output.addRow(row.appendValues(match));
+            } else if (join.outer()) {
+                output.addRow(row.appendValues(nulls));
+            }
+        });
+    }
+
+    private static Stream<String> streamColumnNames(LogicalNode node) {
+        return switch (node) {
+            case LogicalNode.Scan scan -> scan.table().columns().stream().map(Column::name);
+            case LogicalNode.Filter filter -> streamColumnNames(filter.input());
+            case LogicalNode.Project project -> project.columns().stream().map(NamedExpression::name);
+            case LogicalNode.LookupJoin join ->
+                Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
+            case LogicalNode.Over over ->
+                Stream.concat(
+                        streamColumnNames(over.input()),
+                        over.calls().stream().map(call -> call.aggregate().name()));
+            case LogicalNode.WindowAggregate aggregate ->
+                Stream.of(
+                                aggregate.keys().stream().map(NamedExpression::name),
+                                Stream.of(
+                                        aggregate.windowStart().name(),
+                                        aggregate.windowEnd().name()),
+                                aggregate.calls().stream().map(AggregateCall::name))
+                        .flatMap(names -> names);
+            case LogicalNode.WindowTopN topN ->
+                Stream.concat(
+                        streamColumnNames(topN.input()), Stream.of(topN.rank().name()));
+        };
+    }
+}

@@ -1,0 +1,135 @@
+package io.bullpen.reference.expression;
+
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.Literal;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** The functions whose arguments are neither NULL nor errors. */
+final class StrictFunctions {
+    private StrictFunctions() {}
+
+    static Function<Object[], Object> resolveFunction(Call call) {
+        SqlType type = call.type();
+        return switch (call.function()) {
+            case ADD -> defineArithmetic(type, Double::sum, BigDecimal::add);
+            case SUBTRACT -> defineArithmetic(type, (left, right) -> left - right, BigDecimal::subtract);
+            case MULTIPLY -> defineArithmetic(type, (left, right) -> left * right, BigDecimal::multiply);
+            case DIVIDE ->
+                checkDivisor(defineArithmetic(
+                        type,
+                        (left, right) -> left / right,
+                        (left, right) -> ExactNumbers.divideToScale(left, right, type)));
+            case MOD -> checkDivisor(defineArithmetic(type, (left, right) -> left % right, BigDecimal::remainder));
+            case NEGATE -> defineExact(type, BigDecimal::negate);
+            case EQUAL -> defineComparison(order -> order == 0);
+            case NOT_EQUAL -> defineComparison(order -> order != 0);
+            case LESS -> defineComparison(order -> order < 0);
+            case LESS_OR_EQUAL -> defineComparison(order -> order <= 0);
+            case GREATER -> defineComparison(order -> order > 0);
+            case GREATER_OR_EQUAL -> defineComparison(order -> order >= 0);
+            case NOT -> values -> !(Boolean) values[0];
+            case IN -> {
+                Set<Object> members = new HashSet<>(listTrailingLiterals(call));
+                yield values -> members.contains(values[0]);
+            }
+            case CAST ->
+                values -> ValueCasts.castValue(
+                        values[0], call.arguments().getFirst().type(), type);
+            case ABS -> defineExact(type, BigDecimal::abs);
+            case SIGN -> defineExact(type, number -> BigDecimal.valueOf(number.signum()));
+            case FLOOR -> defineExact(type, number -> number.setScale(0, RoundingMode.FLOOR));
+            case CEIL -> defineExact(type, number -> number.setScale(0, RoundingMode.CEILING));
+            case ROUND -> values -> ExactNumbers.roundNumber(values[0], (Long) values[1], type);
+            case LEAST -> values -> Collections.min(Arrays.asList(values), BoxedValues::compareValues);
+            case GREATEST -> values -> Collections.max(Arrays.asList(values), BoxedValues::compareValues);
+            case SQRT -> defineApproximate(StrictMath::sqrt);
+            case EXP -> defineApproximate(StrictMath::exp);
+            case LN -> defineApproximate(StrictMath::log);
+            case LOG10 -> defineApproximate(StrictMath::log10);
+            case POWER -> values -> ExactNumbers.checkDouble(StrictMath.pow((Double) values[0], (Double) values[1]));
+            case LIKE -> {
+                List<Object> literals = listTrailingLiterals(call);
+                Predicate<String> matcher = TextValues.compileLike(
+                        (String) literals.getFirst(), literals.size() > 1 ? (String) literals.getLast() : "");
+                yield values -> matcher.test((String) values[0]);
+            }
+            case CONCAT ->
+                values -> Arrays.stream(values).map(String.class::cast).collect(Collectors.joining());
+            case UPPER -> values -> ((String) values[0]).toUpperCase(Locale.ROOT);
+            case LOWER -> values -> ((String) values[0]).toLowerCase(Locale.ROOT);
+            case CHAR_LENGTH -> values -> ((String) values[0]).codePoints().count();
+            case SUBSTRING ->
+                values -> TextValues.extractSubstring(
+                        (String) values[0], (Long) values[1], values.length > 2 ? (Long) values[2] : null);
+            case LTRIM -> values -> TextValues.trimLeading((String) values[0], (String) values[1]);
+            case RTRIM -> values -> TextValues.trimTrailing((String) values[0], (String) values[1]);
+            case REPLACE ->
+                values -> TextValues.replaceText((String) values[0], (String) values[1], (String) values[2]);
+            case POSITION -> values -> TextValues.findPosition((String) values[0], (String) values[1]);
+            case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
+            case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
+            case TIMESTAMP_DIFF ->
+                values -> {
+                    BigDecimal nanos = ExactNumbers.toExact(values[2]).subtract(ExactNumbers.toExact(values[1]));
+                    return ExactNumbers.fitToType(
+                            ExactNumbers.divideToScale(nanos, ExactNumbers.toExact(values[0]), type), type);
+                };
+            case AND, OR, IS_NULL, CASE, COALESCE ->
+                throw new IllegalArgumentException(call.function() + " is not a strict function");
+        };
+    }
+
+    private static Function<Object[], Object> defineArithmetic(
+            SqlType type, DoubleBinaryOperator approximate, BinaryOperator<BigDecimal> exact) {
+        if (type.kind() == TypeKind.DOUBLE) {
+            return values ->
+                    ExactNumbers.checkDouble(approximate.applyAsDouble((Double) values[0], (Double) values[1]));
+        }
+        return values -> ExactNumbers.fitToType(
+                exact.apply(ExactNumbers.toExact(values[0]), ExactNumbers.toExact(values[1])), type);
+    }
+
+    private static Function<Object[], Object> checkDivisor(Function<Object[], Object> division) {
+        return values -> ExactNumbers.toExact(values[1]).signum() == 0
+                ? EvaluationError.DIVISION_BY_ZERO
+                : division.apply(values);
+    }
+
+    private static Function<Object[], Object> defineExact(SqlType type, UnaryOperator<BigDecimal> function) {
+        return values -> ExactNumbers.fitToType(function.apply(ExactNumbers.toExact(values[0])), type);
+    }
+
+    private static Function<Object[], Object> defineApproximate(DoubleUnaryOperator function) {
+        return values -> ExactNumbers.checkDouble(function.applyAsDouble((Double) values[0]));
+    }
+
+    private static Function<Object[], Object> defineComparison(IntPredicate acceptsOrder) {
+        return values -> acceptsOrder.test(BoxedValues.compareValues(values[0], values[1]));
+    }
+
+    private static List<Object> listTrailingLiterals(Call call) {
+        return call.arguments().stream()
+                .skip(1)
+                .map(argument -> Objects.requireNonNull(((Literal) argument).toValue()))
+                .toList();
+    }
+}
