@@ -1,0 +1,90 @@
+package io.bullpen.runtime.window;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.state.KeyTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/** The output of an operator that emits one row per group. A column is computed when it is first read in a batch. */
+final class GroupOutput {
+    private static final long SEQUENCE = -1;
+
+    private final BatchConsumer downstream;
+    private final Map<String, ColumnReader> columns = new TreeMap<>();
+    private GroupBatch batch = new GroupBatch();
+    private long timeNanos;
+    private long batchNumber;
+
+    /** Defines the key, time and sequence columns. */
+    GroupOutput(List<NamedExpression> keyColumns, KeyTable keys, BatchConsumer downstream) {
+        this.downstream = downstream;
+        for (int i = 0; i < keyColumns.size(); i++) {
+            int keyIndex = i;
+            defineColumn(
+                    new ColumnReference(
+                            keyColumns.get(i).name(), keys.getColumn(i).getType()),
+                    (groups, target) -> target.gather(keys.getColumn(keyIndex), groups.getKeyIds(), groups.size()));
+        }
+        defineColumn(PhysicalOperator.TIME, (groups, target) -> fillVector(target, groups.size(), timeNanos));
+        defineColumn(PhysicalOperator.SEQUENCE, (groups, target) -> fillVector(target, groups.size(), SEQUENCE));
+    }
+
+    static void fillVector(Vector target, int rowCount, long word) {
+        target.reset(rowCount);
+        Arrays.fill(target.getWords(), 0, rowCount, word);
+    }
+
+    /** Defines a column whose rows {@code computation} replaces for each batch. */
+    void defineColumn(ColumnReference column, BiConsumer<GroupBatch, Vector> computation) {
+        columns.put(column.name(), new LazyColumn(new Vector(column.type()), computation));
+    }
+
+    /** Defines a column that the caller fills before each batch. */
+    void exposeVector(String name, Vector vector) {
+        columns.put(name, () -> vector);
+    }
+
+    ColumnReader bindColumn(ColumnReference column) {
+        ColumnReader reader = columns.get(column.name());
+        if (reader == null) {
+            throw new IllegalArgumentException(
+                    "Column %s is not among the outputs %s".formatted(column.name(), columns.keySet()));
+        }
+        return reader;
+    }
+
+    void emitBatch(GroupBatch groups, long rowTimeNanos) {
+        batch = groups;
+        timeNanos = rowTimeNanos;
+        batchNumber++;
+        downstream.acceptBatch(groups.size());
+    }
+
+    private final class LazyColumn implements ColumnReader {
+        private final Vector vector;
+        private final BiConsumer<GroupBatch, Vector> computation;
+        private long computedBatchNumber;
+
+        LazyColumn(Vector vector, BiConsumer<GroupBatch, Vector> computation) {
+            this.vector = vector;
+            this.computation = computation;
+        }
+
+        @Override
+        public Vector read() {
+            if (computedBatchNumber != batchNumber) {
+                computedBatchNumber = batchNumber;
+                computation.accept(batch, vector);
+            }
+            return vector;
+        }
+    }
+}

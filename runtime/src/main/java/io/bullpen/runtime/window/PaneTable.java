@@ -1,0 +1,144 @@
+package io.bullpen.runtime.window;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.runtime.window.aggregate.AggregateTable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+
+/** Finds the group of a row from its key and time. It holds only the panes that have a row. */
+final class PaneTable {
+    private static final int MIN_COMPACTION_KEY_COUNT = 1 << 16;
+    private static final long MAX_KEYS_PER_GROUP = 4;
+
+    private final PaneGrid grid;
+    private final KeyTable keys;
+    private final AggregateTable aggregates;
+    private final BoundColumns keyColumns;
+    private final ColumnReader timeColumn;
+    private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
+    private final int[] rowGroups = new int[Vector.BATCH_CAPACITY];
+
+    PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, List<AggregateCall> calls, InputBinder binder) {
+        this.grid = grid;
+        List<Expression> keyExpressions =
+                namedKeys.stream().map(NamedExpression::expression).toList();
+        keys = new KeyTable(keyExpressions.stream().map(Expression::type).toList());
+        aggregates = new AggregateTable(calls);
+        keyColumns = new BoundColumns(keyExpressions, binder);
+        timeColumn = binder.bind(PhysicalOperator.TIME);
+    }
+
+    PaneGrid getGrid() {
+        return grid;
+    }
+
+    KeyTable getKeys() {
+        return keys;
+    }
+
+    AggregateTable getAggregates() {
+        return aggregates;
+    }
+
+    /** Returns the group of each row of the current batch, in an array that the next call reuses. */
+    int[] assignGroups(int rowCount) {
+        // The array holds key IDs until they are replaced by groups.
+        keys.internKeys(keyColumns.readVectors(), rowCount, rowGroups);
+        long[] times = timeColumn.read().getWords();
+        Pane pane = getOrCreatePane(grid.getPaneIndex(times[0]));
+        if (containsAll(pane, times, rowCount)) {
+            pane.getOrCreateGroups(rowGroups, rowCount, rowGroups);
+            return rowGroups;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            long paneIndex = grid.getPaneIndex(times[row]);
+            pane = paneIndex == pane.getIndex() ? pane : getOrCreatePane(paneIndex);
+            rowGroups[row] = pane.getOrCreateGroup(rowGroups[row]);
+        }
+        return rowGroups;
+    }
+
+    boolean isEmpty() {
+        return panes.isEmpty();
+    }
+
+    Pane getOldestPane() {
+        return getOrCreatePane(panes.firstLongKey());
+    }
+
+    /** Returns a view of all panes, oldest first. */
+    Collection<Pane> getPanes() {
+        return panes.values();
+    }
+
+    /** Returns the panes in [startIndex, endIndex), oldest first. */
+    List<Pane> listPanes(long startIndex, long endIndex) {
+        return List.copyOf(panes.subMap(startIndex, endIndex).values());
+    }
+
+    Pane getOrCreatePane(long paneIndex) {
+        Pane pane = panes.get(paneIndex);
+        if (pane == null) {
+            pane = new Pane(paneIndex, aggregates);
+            panes.put(paneIndex, pane);
+        }
+        return pane;
+    }
+
+    void removePane(Pane pane) {
+        panes.remove(pane.getIndex());
+        for (GroupBatch batch : pane.getBatches()) {
+            aggregates.releaseGroups(batch.getGroups(), batch.size());
+        }
+    }
+
+    /**
+     * Removes the keys that are in no pane once they far outnumber the groups. Until then they stay, because most keys
+     * return in the next pane.
+     *
+     * @return true if key IDs changed
+     */
+    boolean compactKeys() {
+        if (keys.size() < MIN_COMPACTION_KEY_COUNT + MAX_KEYS_PER_GROUP * aggregates.getPeakGroupCount()) {
+            return false;
+        }
+        BitSet used = new BitSet(keys.size());
+        for (Pane pane : getPanes()) {
+            pane.getBatches()
+                    .forEach(batch ->
+                            Arrays.stream(batch.getKeyIds(), 0, batch.size()).forEach(used::set));
+        }
+        int[] usedIds = used.stream().toArray();
+        keys.retainKeys(usedIds, usedIds.length);
+        getPanes().forEach(pane -> pane.renumberKeys(keyId -> Arrays.binarySearch(usedIds, keyId)));
+        return true;
+    }
+
+    long getRetainedBytes() {
+        return keys.getRetainedBytes()
+                + aggregates.getRetainedBytes()
+                + getPanes().stream().mapToLong(Pane::getRetainedBytes).sum();
+    }
+
+    private boolean containsAll(Pane pane, long[] times, int rowCount) {
+        long earliest = Long.MAX_VALUE;
+        long latest = Long.MIN_VALUE;
+        for (int row = 0; row < rowCount; row++) {
+            earliest = Math.min(earliest, times[row]);
+            latest = Math.max(latest, times[row]);
+        }
+        return grid.getPaneIndex(earliest) == pane.getIndex() && grid.getPaneIndex(latest) == pane.getIndex();
+    }
+}

@@ -1,0 +1,111 @@
+package io.bullpen.runtime.window;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.window.aggregate.AggregateTable;
+import java.util.Arrays;
+import java.util.List;
+
+/** Runs {@link PhysicalOperator.WindowMerge}. A result has the last nanosecond of its window as its time. */
+public final class WindowMergeOperator implements StatefulOperator {
+    private final PaneGrid grid;
+    private final PaneTable table;
+    private final AggregateTable.Input input;
+    private final WindowSnapshots snapshots;
+    private final WindowAssembler assembler;
+    private final GroupOutput output;
+
+    /** Every window that ends at or before the start of this pane has been emitted. */
+    private long emittedIndex = Long.MIN_VALUE;
+
+    private long windowStartIndex;
+    private long windowEndIndex;
+
+    public WindowMergeOperator(PhysicalOperator.WindowMerge plan, InputBinder binder, BatchConsumer downstream) {
+        grid = PaneGrid.of(plan.window());
+        table = new PaneTable(grid, plan.keys(), plan.calls(), binder);
+        AggregateTable aggregates = table.getAggregates();
+        input = aggregates.bindPartials(binder);
+        snapshots = new WindowSnapshots(table);
+        assembler = switch (plan.window().kind()) {
+            case TUMBLE, CUMULATE -> new CumulativeAssembler(plan.window(), table, snapshots);
+            case HOP -> new SlidingAssembler(plan.window(), table);
+        };
+        output = new GroupOutput(plan.keys(), table.getKeys(), downstream);
+        output.defineColumn(
+                plan.windowStart(), (batch, target) -> fillBoundary(target, batch.size(), windowStartIndex));
+        output.defineColumn(plan.windowEnd(), (batch, target) -> fillBoundary(target, batch.size(), windowEndIndex));
+        for (int i = 0; i < plan.calls().size(); i++) {
+            int callIndex = i;
+            output.defineColumn(
+                    plan.calls().get(i).toReference(),
+                    (batch, target) -> aggregates.computeResults(callIndex, batch.getGroups(), batch.size(), target));
+        }
+    }
+
+    @Override
+    public ColumnReader bindOutput(ColumnReference column) {
+        return output.bindColumn(column);
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        int[] groups = table.assignGroups(rowCount);
+        input.addBatch(groups, rowCount);
+        snapshots.markChanged(groups, rowCount);
+    }
+
+    @Override
+    public void finishStep(Step step) {
+        long limitIndex = grid.getPaneIndex(step.end().timeNanos());
+        if (limitIndex > emittedIndex) {
+            assembler.emitWindows(emittedIndex, limitIndex, this::emitGroups);
+            emittedIndex = limitIndex;
+            if (table.compactKeys()) {
+                assembler.discardDerivedState();
+            }
+        }
+    }
+
+    @Override
+    public void writeSnapshot(ByteWriter target) {
+        snapshots.writeSnapshot(target, emittedIndex);
+    }
+
+    @Override
+    public void writeDelta(ByteWriter target) {
+        snapshots.writeDelta(target, emittedIndex);
+    }
+
+    @Override
+    public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
+        emittedIndex = Math.max(emittedIndex, snapshots.restoreParts(snapshotAndDeltas, filter));
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return table.getRetainedBytes();
+    }
+
+    private void emitGroups(GroupBatch batch, long startIndex, long endIndex) {
+        windowStartIndex = startIndex;
+        windowEndIndex = endIndex;
+        output.emitBatch(batch, grid.getStartNanos(endIndex) - 1);
+    }
+
+    private void fillBoundary(Vector target, int rowCount, long paneIndex) {
+        GroupOutput.fillVector(target, rowCount, grid.getStartNanos(paneIndex));
+        if (!grid.isStartInRange(paneIndex)) {
+            Arrays.fill(target.useMarks(), 0, rowCount, Vector.toMark(EvaluationError.OVERFLOW));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.bullpen.runtime.window;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.window.aggregate.AggregateTable;
+import io.bullpen.runtime.window.aggregate.GroupCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+
+/**
+ * Writes and restores the panes of a {@link WindowMergeOperator}. A delta has the layout of a snapshot and lists every
+ * pane, but holds only the groups that changed. So the newest part says which panes exist, and the newest version of
+ * a group replaces the older ones.
+ *
+ * <pre>
+ * part:  | version: byte | emitted index: varint | GroupCodec header | pane count: varint | panes |
+ * pane:  | index minus the previous pane's: varint | blocks | 0: varint |
+ * block: | group count: varint | keys, as by KeyTable | groups, as by GroupCodec |
+ * </pre>
+ */
+final class WindowSnapshots {
+    private static final int VERSION = 1;
+
+    private final PaneTable table;
+    private final GroupCodec codec;
+    private final BitSet changedGroups = new BitSet();
+
+    WindowSnapshots(PaneTable table) {
+        this.table = table;
+        codec = table.getAggregates().createCodec();
+    }
+
+    void markChanged(int[] groups, int groupCount) {
+        for (int i = 0; i < groupCount; i++) {
+            changedGroups.set(groups[i]);
+        }
+    }
+
+    void writeSnapshot(ByteWriter target, long emittedIndex) {
+        writePart(target, emittedIndex, _ -> true);
+    }
+
+    void writeDelta(ByteWriter target, long emittedIndex) {
+        writePart(target, emittedIndex, changedGroups::get);
+    }
+
+    /** Adds the selected keys to the table, and returns the emitted index of the newest part. */
+    long restoreParts(List<ByteSlice> snapshotAndDeltas, StatefulOperator.KeyFilter filter) {
+        Set<Long> livePanes = new HashSet<>();
+        long emittedIndex = restorePart(snapshotAndDeltas.getLast(), filter, paneIndex -> livePanes.add(paneIndex));
+        for (ByteSlice part :
+                snapshotAndDeltas.subList(0, snapshotAndDeltas.size() - 1).reversed()) {
+            restorePart(part, filter, livePanes::contains);
+        }
+        return emittedIndex;
+    }
+
+    private void writePart(ByteWriter target, long emittedIndex, IntPredicate groupFilter) {
+        target.writeByte(VERSION);
+        target.writeVarint(emittedIndex);
+        codec.writeHeader(target);
+        target.writeVarint(table.getPanes().size());
+        long previousIndex = 0;
+        for (Pane pane : table.getPanes()) {
+            target.writeVarint(pane.getIndex() - previousIndex);
+            previousIndex = pane.getIndex();
+            pane.getBatches().forEach(batch -> writeBlock(target, batch, groupFilter));
+            target.writeVarint(0);
+        }
+        changedGroups.clear();
+    }
+
+    private void writeBlock(ByteWriter target, GroupBatch batch, IntPredicate groupFilter) {
+        GroupBatch block = new GroupBatch();
+        for (int i = 0; i < batch.size(); i++) {
+            if (groupFilter.test(batch.getGroups()[i])) {
+                block.addGroup(batch.getKeyIds()[i], batch.getGroups()[i]);
+            }
+        }
+        if (block.size() > 0) {
+            target.writeVarint(block.size());
+            table.getKeys().writeKeys(target, block.getKeyIds(), block.size());
+            codec.writeGroups(target, block.getGroups(), block.size());
+        }
+    }
+
+    private long restorePart(ByteSlice part, StatefulOperator.KeyFilter keyFilter, LongPredicate paneFilter) {
+        ByteReader source = new ByteReader(part);
+        int version = source.readByte();
+        if (version != VERSION) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "Window state has format version %d, but this release reads version %d; run the release that wrote it"
+                            .formatted(version, VERSION));
+        }
+        long emittedIndex = source.readVarint();
+        GroupCodec.Decoder decoder = codec.readHeader(source);
+        long paneIndex = 0;
+        for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
+            paneIndex += source.readVarint();
+            restorePane(source, decoder, paneIndex, paneFilter.test(paneIndex) ? keyFilter : (_, _) -> new int[0]);
+        }
+        return emittedIndex;
+    }
+
+    private void restorePane(
+            ByteReader source, GroupCodec.Decoder decoder, long paneIndex, StatefulOperator.KeyFilter filter) {
+        for (int count = source.readVarintAsInt(); count > 0; count = source.readVarintAsInt()) {
+            Vector[] keys = table.getKeys().readKeys(source, count);
+            int[] rows = filter.selectKeys(keys, count);
+            int[] keyIds = internRows(keys, rows);
+            var newRows = new IntArrayList(rows.length);
+            int[] groups = new int[rows.length];
+            for (int i = 0; i < rows.length; i++) {
+                Pane pane = table.getOrCreatePane(paneIndex);
+                if (pane.findGroup(keyIds[i]) == AggregateTable.EMPTY_GROUP) {
+                    groups[newRows.size()] = pane.getOrCreateGroup(keyIds[i]);
+                    newRows.add(rows[i]);
+                }
+            }
+            decoder.readGroups(count, newRows.toIntArray(), groups);
+            markChanged(groups, newRows.size());
+        }
+    }
+
+    private int[] internRows(Vector[] keys, int[] rows) {
+        Vector[] selected = new Vector[keys.length];
+        for (int i = 0; i < keys.length; i++) {
+            selected[i] = new Vector(keys[i].getType());
+            selected[i].gather(keys[i], rows, rows.length);
+        }
+        int[] keyIds = new int[rows.length];
+        table.getKeys().internKeys(selected, rows.length, keyIds);
+        return keyIds;
+    }
+}

@@ -1,0 +1,33 @@
+package io.bullpen.runtime.window.aggregate;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+
+/**
+ * A commutative and associative aggregate of each group. In every method, row i of the vectors belongs to
+ * {@code groups[i]}. Marked rows are skipped.
+ */
+interface Accumulator {
+    /** Returns the partial columns. Their names are suffixes for the name of a call. */
+    List<ColumnReference> getPartialColumns();
+
+    /** Returns the expressions whose values {@link #addValues} takes. */
+    List<Expression> getInputs();
+
+    void addValues(Vector[] inputs, int[] groups, int rowCount);
+
+    void addPartials(Vector[] partials, int[] groups, int rowCount);
+
+    /** Writes the state of {@code groups} to {@code partials}, which are empty. */
+    void writePartials(int[] groups, int rowCount, Vector[] partials);
+
+    /** Removes the state that {@code groups} hold outside the {@link GroupStore}. */
+    default void removeObjects(int[] groups, int groupCount) {}
+
+    /** Returns the size of the state outside the {@link GroupStore}. */
+    default long getRetainedBytes() {
+        return 0;
+    }
+}

@@ -1,0 +1,149 @@
+package io.bullpen.runtime.window.aggregate;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.InputBinder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The state of a list of aggregate calls for any number of groups. */
+public final class AggregateTable {
+    /** A group that always exists and never holds a row. It is a valid source of a merge, but not a target. */
+    public static final int EMPTY_GROUP = 0;
+
+    private final GroupStore store = new GroupStore();
+    private final List<ResultWriter> resultWriters;
+    private final List<SharedAccumulator> accumulators;
+
+    public AggregateTable(List<AggregateCall> calls) {
+        AccumulatorSet accumulatorSet = new AccumulatorSet(store);
+        resultWriters = calls.stream().map(accumulatorSet::addCall).toList();
+        accumulators = accumulatorSet.getAccumulators();
+        store.allocateGroup();
+    }
+
+    /** Binds the arguments of the calls. */
+    public Input bindValues(InputBinder binder) {
+        return combineInputs(shared -> {
+            var columns = new BoundColumns(shared.accumulator().getInputs(), binder);
+            return (groups, rowCount) -> shared.accumulator().addValues(columns.readVectors(), groups, rowCount);
+        });
+    }
+
+    /** Binds the partial columns of the calls. */
+    public Input bindPartials(InputBinder binder) {
+        return combineInputs(shared -> {
+            var columns =
+                    new BoundColumns(shared.getPartialColumns(shared.callNames().getFirst()), binder);
+            return (groups, rowCount) -> shared.accumulator().addPartials(columns.readVectors(), groups, rowCount);
+        });
+    }
+
+    public int allocateGroup() {
+        return store.allocateGroup();
+    }
+
+    public void releaseGroups(int[] groups, int groupCount) {
+        accumulators.forEach(shared -> shared.accumulator().removeObjects(groups, groupCount));
+        store.releaseGroups(groups, groupCount);
+    }
+
+    /** Returns the largest number of groups that existed at one time. */
+    public int getPeakGroupCount() {
+        return store.getPeakGroupCount();
+    }
+
+    /** Returns the vectors that {@link #computePartials} fills, by column name. */
+    public Map<String, Vector> getPartialVectors() {
+        Map<String, Vector> vectors = new LinkedHashMap<>();
+        for (SharedAccumulator shared : accumulators) {
+            for (String callName : shared.callNames()) {
+                List<ColumnReference> columns = shared.getPartialColumns(callName);
+                for (int i = 0; i < columns.size(); i++) {
+                    vectors.put(columns.get(i).name(), shared.partials()[i]);
+                }
+            }
+        }
+        return vectors;
+    }
+
+    public void computePartials(int[] groups, int rowCount) {
+        accumulators.forEach(shared -> shared.computePartials(groups, rowCount));
+    }
+
+    /** Replaces the rows of {@code target} with the final values of one call. */
+    public void computeResults(int callIndex, int[] groups, int rowCount, Vector target) {
+        SharedAccumulator.resetVector(target, rowCount);
+        resultWriters.get(callIndex).writeResults(groups, rowCount, target);
+    }
+
+    /** Adds the state of {@code sources[i]} to {@code targets[i]}. */
+    public void mergeGroups(Scope scope, int[] sources, int[] targets, int groupCount) {
+        for (SharedAccumulator shared : accumulators) {
+            if (scope.includes(shared.accumulator())) {
+                shared.accumulator().addPartials(shared.computePartials(sources, groupCount), targets, groupCount);
+            }
+        }
+    }
+
+    /** Reverses an earlier merge of the {@link Scope#SETS} of {@code sources}, which have not changed since. */
+    public void subtractSets(int[] sources, int[] targets, int groupCount) {
+        for (SharedAccumulator shared : accumulators) {
+            if (shared.accumulator() instanceof DistinctAccumulator distinct) {
+                distinct.subtractPartials(shared.computePartials(sources, groupCount), targets, groupCount);
+            }
+        }
+    }
+
+    /** Empties the {@link Scope#SCALARS} of {@code groups}. */
+    public void resetScalars(int[] groups, int groupCount) {
+        for (int i = 0; i < groupCount; i++) {
+            store.resetGroup(groups[i]);
+        }
+        for (SharedAccumulator shared : accumulators) {
+            if (Scope.SCALARS.includes(shared.accumulator())) {
+                shared.accumulator().removeObjects(groups, groupCount);
+            }
+        }
+    }
+
+    public GroupCodec createCodec() {
+        return new GroupCodec(accumulators);
+    }
+
+    public long getRetainedBytes() {
+        return store.getRetainedBytes()
+                + accumulators.stream()
+                        .mapToLong(shared -> shared.accumulator().getRetainedBytes())
+                        .sum();
+    }
+
+    private Input combineInputs(Function<SharedAccumulator, Input> inputFactory) {
+        List<Input> inputs = accumulators.stream().map(inputFactory).toList();
+        return (groups, rowCount) -> inputs.forEach(input -> input.addBatch(groups, rowCount));
+    }
+
+    /** Bound input columns. */
+    @FunctionalInterface
+    public interface Input {
+        /** Adds row i of the current batch to {@code groups[i]}. */
+        void addBatch(int[] groups, int rowCount);
+    }
+
+    /** A part of the state of a group. */
+    public enum Scope {
+        ALL,
+        /** The states whose size does not grow with the number of rows. */
+        SCALARS,
+        /** The value sets of {@code COUNT(DISTINCT)}. */
+        SETS;
+
+        private boolean includes(Accumulator accumulator) {
+            return this == ALL || this == (accumulator instanceof DistinctAccumulator ? SETS : SCALARS);
+        }
+    }
+}

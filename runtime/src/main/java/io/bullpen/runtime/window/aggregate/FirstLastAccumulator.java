@@ -1,0 +1,91 @@
+package io.bullpen.runtime.window.aggregate;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import java.util.List;
+
+/** FIRST_VALUE or LAST_VALUE. The two header words are the time and sequence of the value, XOR {@code orderMask}. */
+final class FirstLastAccumulator extends SelectingAccumulator {
+    private final Expression argument;
+
+    /** All ones for FIRST_VALUE, so that after an XOR with it the largest position is selected. */
+    private final long orderMask;
+
+    FirstLastAccumulator(AggregateFunction function, Expression argument, GroupStore store) {
+        super(argument.type(), store, 2);
+        this.argument = argument;
+        orderMask = function == AggregateFunction.FIRST_VALUE ? -1 : 0;
+    }
+
+    @Override
+    public List<ColumnReference> getPartialColumns() {
+        return List.of(
+                new ColumnReference("#value", argument.type()),
+                new ColumnReference("#time", PhysicalOperator.TIME.type()),
+                new ColumnReference("#sequence", PhysicalOperator.SEQUENCE.type()));
+    }
+
+    @Override
+    public List<Expression> getInputs() {
+        return List.of(argument, PhysicalOperator.TIME, PhysicalOperator.SEQUENCE);
+    }
+
+    @Override
+    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
+        if (inputs[0].isPlain() && value.isSingleWord()) {
+            addPlainWords(inputs, groups, rowCount);
+        } else {
+            addAnyValues(inputs, groups, rowCount);
+        }
+    }
+
+    @Override
+    public void writePartials(int[] groups, int rowCount, Vector[] partials) {
+        writeValues(groups, rowCount, partials[0]);
+        long[] state = store.getWords();
+        for (int row = 0; row < rowCount; row++) {
+            int index = groups[row] * store.getStride() + offset;
+            partials[1].getWords()[row] = state[index] ^ orderMask;
+            partials[2].getWords()[row] = state[index + 1] ^ orderMask;
+        }
+    }
+
+    private void addPlainWords(Vector[] inputs, int[] groups, int rowCount) {
+        long[] state = store.getWords();
+        int stride = store.getStride();
+        long[] words = inputs[0].getWords();
+        long[] times = inputs[1].getWords();
+        long[] sequences = inputs[2].getWords();
+        for (int row = 0; row < rowCount; row++) {
+            int index = groups[row] * stride + offset;
+            if (selectPosition(state, index, times[row] ^ orderMask, sequences[row] ^ orderMask)) {
+                state[index + 2] = words[row];
+            }
+        }
+    }
+
+    private void addAnyValues(Vector[] inputs, int[] groups, int rowCount) {
+        long[] times = inputs[1].getWords();
+        long[] sequences = inputs[2].getWords();
+        for (int row = 0; row < rowCount; row++) {
+            int index = groups[row] * store.getStride() + offset;
+            if (inputs[0].getMark(row) == Vector.PRESENT
+                    && selectPosition(store.getWords(), index, times[row] ^ orderMask, sequences[row] ^ orderMask)) {
+                value.storeValue(groups[row], inputs[0], row);
+            }
+        }
+    }
+
+    /** Stores the position and returns true if it is above the one at {@code index}. */
+    private static boolean selectPosition(long[] state, int index, long time, long sequence) {
+        if (time < state[index] || (time == state[index] && sequence <= state[index + 1])) {
+            return false;
+        }
+        state[index] = time;
+        state[index + 1] = sequence;
+        return true;
+    }
+}

@@ -1,0 +1,41 @@
+package io.bullpen.runtime.window.aggregate;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.state.ExactMoments;
+import io.bullpen.runtime.state.ExactSum;
+
+/** The state of VAR_POP and VAR_SAMP. */
+final class MomentsAccumulator extends ObjectAccumulator<ExactMoments> {
+    private final int scale;
+
+    MomentsAccumulator(Expression argument) {
+        super(argument, new GroupObjects<>(ExactMoments::new, ExactMoments::getRetainedBytes));
+        scale = argument.type().scale();
+    }
+
+    @Override
+    void addValue(ExactMoments moments, Vector values, int row) {
+        moments.addValue(values, row, 1);
+    }
+
+    @Override
+    void serializeObject(ExactMoments moments, ByteWriter target) {
+        moments.writeTo(target);
+    }
+
+    @Override
+    void addSerialized(ExactMoments moments, ByteReader source) {
+        moments.addFrom(source);
+    }
+
+    void writeVariances(int[] groups, int rowCount, AggregateFunction function, Vector target) {
+        ExactSum scratch = new ExactSum();
+        for (int row = 0; row < rowCount; row++) {
+            objects.getOrCreateObject(groups[row]).writeVariance(function, scale, scratch, target, row);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.bullpen.runtime.window.aggregate;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** An aggregate with one object per group. Its partial is that object's bytes, as an entry of a string dictionary. */
+abstract class ObjectAccumulator<T> implements Accumulator {
+    final GroupObjects<T> objects;
+
+    private final Expression argument;
+    private final ByteWriter buffer = new ByteWriter();
+
+    ObjectAccumulator(Expression argument, GroupObjects<T> objects) {
+        this.argument = argument;
+        this.objects = objects;
+    }
+
+    abstract void addValue(T object, Vector values, int row);
+
+    abstract void serializeObject(T object, ByteWriter target);
+
+    abstract void addSerialized(T object, ByteReader source);
+
+    @Override
+    public final List<ColumnReference> getPartialColumns() {
+        return List.of(new ColumnReference("#state", SqlType.VARCHAR));
+    }
+
+    @Override
+    public final List<Expression> getInputs() {
+        return List.of(argument);
+    }
+
+    @Override
+    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            if (inputs[0].getMark(row) == Vector.PRESENT) {
+                addValue(objects.getOrCreateObject(groups[row]), inputs[0], row);
+            }
+        }
+    }
+
+    @Override
+    public final void addPartials(Vector[] partials, int[] groups, int rowCount) {
+        applyPartials(partials[0], groups, rowCount, this::addSerialized);
+    }
+
+    /** Passes each row's object and serialized partial to {@code operation}. */
+    final void applyPartials(Vector partials, int[] groups, int rowCount, BiConsumer<T, ByteReader> operation) {
+        StringDictionary dictionary = partials.getDictionary();
+        for (int row = 0; row < rowCount; row++) {
+            if (partials.getMark(row) == Vector.PRESENT) {
+                int code = (int) partials.getWords()[row];
+                ByteSlice bytes =
+                        new ByteSlice(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
+                operation.accept(objects.getOrCreateObject(groups[row]), new ByteReader(bytes));
+            }
+        }
+    }
+
+    @Override
+    public final void writePartials(int[] groups, int rowCount, Vector[] partials) {
+        for (int row = 0; row < rowCount; row++) {
+            T object = objects.findObject(groups[row]);
+            if (object == null) {
+                partials[0].setMark(row, Vector.NULL);
+            } else {
+                buffer.setLength(0);
+                serializeObject(object, buffer);
+                partials[0].getWords()[row] =
+                        partials[0].getDictionary().intern(buffer.getArray(), 0, buffer.getLength());
+            }
+        }
+    }
+
+    @Override
+    public final void removeObjects(int[] groups, int groupCount) {
+        objects.removeObjects(groups, groupCount);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return objects.getRetainedBytes();
+    }
+}

@@ -1,0 +1,14 @@
+/**
+ * Window aggregation in two phases. A <em>pane</em> is an interval of event time that no window boundary divides, and
+ * a <em>group</em> is the aggregate state of one key in one pane.
+ *
+ * <pre>
+ * rows --> PaneAggregateOperator --partial aggregates--> WindowMergeOperator --> window results
+ *                                  as ordinary columns,    CumulativeAssembler: TUMBLE, CUMULATE
+ *                                  through any filters,    SlidingAssembler: HOP
+ *                                  joins and exchanges     WindowSnapshots
+ * </pre>
+ *
+ * Both operators keep their groups in a {@link io.bullpen.runtime.window.PaneTable}.
+ */
+package io.bullpen.runtime.window;

@@ -1,0 +1,84 @@
+package io.bullpen.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Runs an operator on boxed rows, each a map from column name to value. It varies what must not affect results: batch
+ * boundaries, dictionaries, and the words of marked rows.
+ */
+public final class OperatorHarness<T extends Operator> {
+    private final RandomGenerator random;
+    private final Map<ColumnReference, Vector> inputs = new LinkedHashMap<>();
+    private final List<ColumnReader> outputs = new ArrayList<>();
+    private final List<List<Object>> outputRows = new ArrayList<>();
+    private final T operator;
+
+    public OperatorHarness(
+            RandomGenerator random,
+            BiFunction<InputBinder, BatchConsumer, T> factory,
+            List<ColumnReference> outputColumns) {
+        this.random = random;
+        operator = factory.apply(this::bindInput, this::collectOutput);
+        outputColumns.forEach(column -> outputs.add(operator.bindOutput(column)));
+    }
+
+    public T getOperator() {
+        return operator;
+    }
+
+    public void feedRows(List<Map<String, Object>> rows) {
+        int start = 0;
+        while (start < rows.size()) {
+            int end =
+                    Math.min(rows.size(), start + 1 + random.nextInt(random.nextBoolean() ? 8 : Vector.BATCH_CAPACITY));
+            List<Map<String, Object>> batch = rows.subList(start, end);
+            inputs.forEach((column, vector) -> fillVector(vector, column.name(), batch));
+            operator.acceptBatch(batch.size());
+            start = end;
+        }
+    }
+
+    /** Finishes {@code step} and returns the rows emitted since the previous step, in the order of the output columns. */
+    public List<List<Object>> finishStep(Step step) {
+        operator.finishStep(step);
+        List<List<Object>> rows = List.copyOf(outputRows);
+        outputRows.clear();
+        return rows;
+    }
+
+    private ColumnReader bindInput(Expression expression) {
+        Vector vector = inputs.computeIfAbsent((ColumnReference) expression, column -> new Vector(column.type()));
+        return () -> vector;
+    }
+
+    private void fillVector(Vector vector, String columnName, List<Map<String, Object>> rows) {
+        vector.reset(rows.size());
+        if (random.nextInt(4) == 0) {
+            vector.setDictionary(new StringDictionary());
+        }
+        for (int row = 0; row < rows.size(); row++) {
+            vector.getWords()[row] = random.nextLong();
+            vector.setObject(row, rows.get(row).get(columnName));
+        }
+    }
+
+    private void collectOutput(int rowCount) {
+        assertThat(rowCount).isBetween(1, Vector.BATCH_CAPACITY);
+        IntStream.range(0, rowCount)
+                .forEach(row -> outputRows.add(outputs.stream()
+                        .map(reader -> reader.read().getObject(row))
+                        .toList()));
+    }
+}

@@ -1,0 +1,78 @@
+package io.bullpen.runtime.window;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Step;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chains fine panes with an additional key, a combining aggregate that removes that key, and the window merge. */
+final class WindowPipeline implements StatefulOperator {
+    static final ColumnReference SHARD = new ColumnReference("shard", SqlType.INT);
+
+    private final List<Operator> stages = new ArrayList<>();
+    private final WindowMergeOperator merge;
+
+    WindowPipeline(PhysicalOperator.WindowMerge plan, long paneNanos, InputBinder binder, BatchConsumer downstream) {
+        List<NamedExpression> shardedKeys = new ArrayList<>(plan.keys());
+        shardedKeys.add(new NamedExpression(SHARD.name(), SHARD));
+        var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
+        var second = new PhysicalOperator.PaneAggregate(
+                paneNanos, plan.keys(), plan.calls().reversed(), true);
+        stages.add(new PaneAggregateOperator(
+                first, binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
+        stages.add(new PaneAggregateOperator(
+                second, this::bindLastStage, rowCount -> stages.get(2).acceptBatch(rowCount)));
+        merge = new WindowMergeOperator(plan, this::bindLastStage, downstream);
+        stages.add(merge);
+    }
+
+    @Override
+    public ColumnReader bindOutput(ColumnReference column) {
+        return bindLastStage(column);
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        stages.getFirst().acceptBatch(rowCount);
+    }
+
+    @Override
+    public void finishStep(Step step) {
+        stages.forEach(stage -> stage.finishStep(step));
+    }
+
+    @Override
+    public void writeSnapshot(ByteWriter target) {
+        merge.writeSnapshot(target);
+    }
+
+    @Override
+    public void writeDelta(ByteWriter target) {
+        merge.writeDelta(target);
+    }
+
+    @Override
+    public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
+        merge.restoreState(snapshotAndDeltas, filter);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return merge.getRetainedBytes();
+    }
+
+    private ColumnReader bindLastStage(Expression expression) {
+        return stages.getLast().bindOutput((ColumnReference) expression);
+    }
+}
