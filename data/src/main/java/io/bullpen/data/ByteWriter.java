@@ -37,6 +37,23 @@ public final class ByteWriter {
         return next + 1;
     }
 
+    /**
+     * Is {@link #putVarint} for values of unpredictable length. It does not branch on lengths up to 8, but always
+     * stores at least 8 bytes.
+     */
+    public static int putPaddedVarint(byte[] target, int index, long value) {
+        long bits = (value << 1) ^ (value >> 63);
+        if (bits >>> 56 != 0) {
+            return putVarint(target, index, value);
+        }
+        bits = (bits & 0x0FFFFFFFL) | ((bits >>> 28) << 32);
+        bits = (bits & 0x00003FFF00003FFFL) | ((bits & 0x0FFFC0000FFFC000L) << 2);
+        bits = (bits & 0x007F007F007F007FL) | ((bits & 0x3F803F803F803F80L) << 1);
+        int highestBit = 63 - Long.numberOfLeadingZeros(bits | 1);
+        putLong(target, index, bits | (ByteReader.CONTINUATION_BITS & ((1L << highestBit) - 1)));
+        return index + (highestBit >>> 3) + 1;
+    }
+
     /** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
     public byte[] reserve(int byteCount) {
         if (byteCount > array.length - length) {
@@ -73,7 +90,7 @@ public final class ByteWriter {
     }
 
     public void writeVarint(long value) {
-        length = putVarint(reserve(MAX_VARINT_BYTES), length, value);
+        length = putPaddedVarint(reserve(MAX_VARINT_BYTES), length, value);
     }
 
     public void writeBytes(byte[] source, int offset, int byteCount) {

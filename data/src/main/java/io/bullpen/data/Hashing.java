@@ -17,16 +17,12 @@ public final class Hashing {
 
     public static long hashBytes(byte[] bytes, int offset, int length) {
         long hash = 0;
-        int end = offset + length;
-        int index = offset;
-        for (; index + Long.BYTES <= end; index += Long.BYTES) {
+        int tailLength = length & (Long.BYTES - 1);
+        int tailStart = offset + length - tailLength;
+        for (int index = offset; index < tailStart; index += Long.BYTES) {
             hash = mixWord(hash ^ ByteReader.getLong(bytes, index));
         }
-        long tail = (long) length << 56;
-        for (int shift = 0; index < end; index++, shift += 8) {
-            tail |= (bytes[index] & 0xFFL) << shift;
-        }
-        return mixWord(hash ^ tail);
+        return mixWord(hash ^ ((long) length << 56) ^ ByteReader.getPartialLong(bytes, tailStart, tailLength));
     }
 
     /** Writes the hash of each row's {@code keys} to {@code hashes}. */

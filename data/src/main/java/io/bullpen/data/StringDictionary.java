@@ -35,14 +35,25 @@ public final class StringDictionary {
         int mask = slots.length - 1;
         for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
             int code = slots[slot] - 1;
-            if (hashes[code] == hash
-                    && Arrays.equals(getBytes(), offsets[code], offsets[code + 1], source, offset, offset + length)) {
+            if (hashes[code] == hash && hasBytes(code, source, offset, length)) {
                 return code;
             }
         }
+        return addEntry(source, offset, length, hash);
+    }
+
+    /** Compares an entry whose hash matches. The hash is injective on strings of one length below a word. */
+    private boolean hasBytes(int code, byte[] source, int offset, int length) {
+        return length < Long.BYTES
+                ? getLength(code) == length
+                : Arrays.equals(getBytes(), offsets[code], offsets[code + 1], source, offset, offset + length);
+    }
+
+    private int addEntry(byte[] source, int offset, int length, long hash) {
         if (size == hashes.length) {
             grow();
         }
+        bytes.reserve(length + Long.BYTES);
         bytes.writeBytes(source, offset, length);
         offsets[size + 1] = bytes.getLength();
         hashes[size] = hash;
@@ -58,7 +69,7 @@ public final class StringDictionary {
         return size >= FULL_ENTRY_COUNT || bytes.getLength() >= FULL_BYTE_COUNT;
     }
 
-    /** Returns the array that holds all entries. Adding an entry may replace it. */
+    /** Returns the array that holds all entries, followed by at least 8 readable bytes. Adding an entry may replace it. */
     public byte[] getBytes() {
         return bytes.getArray();
     }

@@ -1,0 +1,49 @@
+package io.bullpen.formats;
+
+import io.bullpen.data.ByteWriter;
+import java.util.stream.LongStream;
+
+/** Writes decimal digits eight at a time. A write may change up to 7 bytes after the index that it returns. */
+final class Digits {
+    /** The exponent of the largest power of ten that fits a word. */
+    static final int MAX_EXPONENT = 18;
+
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> power * 10).limit(MAX_EXPONENT + 1).toArray();
+    private static final long GROUP = 100_000_000;
+
+    private Digits() {}
+
+    static long getPowerOfTen(int exponent) {
+        return POWERS_OF_TEN[exponent];
+    }
+
+    /** Writes a non-negative value without leading zeros, and returns the index after it. */
+    static int putNumber(byte[] target, int index, long value) {
+        // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
+        int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233) >>> 12;
+        return putPadded(target, index, value, estimate + (int) ((POWERS_OF_TEN[estimate] - 1 - (value | 1)) >>> 63));
+    }
+
+    /** Writes a non-negative value below {@code 10^width} as {@code width} digits, and returns the index after it. */
+    static int putPadded(byte[] target, int index, long value, int width) {
+        if (width <= Long.BYTES) {
+            ByteWriter.putLong(target, index, formatGroup(value) >>> (Long.SIZE - Byte.SIZE * width));
+        } else {
+            long leading = value / GROUP;
+            int next = putPadded(target, index, leading, width - Long.BYTES);
+            ByteWriter.putLong(target, next, formatGroup(value - leading * GROUP));
+        }
+        return index + width;
+    }
+
+    /** Splits a value below 10^8 into lanes of 4, 2 and 1 digits, dividing all lanes with one multiplication. */
+    private static long formatGroup(long value) {
+        long leading = (value * 109_951_163) >>> 40;
+        long quads = leading | ((value - leading * 10_000) << 32);
+        long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+        long pairs = hundreds | ((quads - hundreds * 100) << 16);
+        long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+        return tens | ((pairs - tens * 10) << 8) | (Utf8.LOW_BITS * '0');
+    }
+}

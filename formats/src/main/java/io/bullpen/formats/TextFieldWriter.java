@@ -1,0 +1,151 @@
+package io.bullpen.formats;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.Vector;
+import java.math.BigDecimal;
+import java.util.stream.IntStream;
+
+/** Writes a column as a member of a JSON object, or as a part of a record key. */
+final class TextFieldWriter extends FieldWriter {
+    /** A sign, a leading zero, a decimal point and all digits. Every other type is shorter. */
+    private static final int MAX_VALUE_BYTES = SqlType.MAX_DECIMAL_PRECISION + 3;
+
+    private static final ByteConstant TRUE = new ByteConstant("true");
+    private static final ByteConstant FALSE = new ByteConstant("false");
+    private static final ByteConstant EMPTY_KEY = new ByteConstant("\\e");
+    private static final ByteConstant[] CONTROL_ESCAPES = IntStream.range(0, ' ')
+            .mapToObj(control -> new ByteConstant(escapeJson(Character.toString(control))))
+            .toArray(ByteConstant[]::new);
+
+    private final boolean json;
+    private final char delimiter;
+    /** Characters below this one are escaped. */
+    private final char firstLiteral;
+
+    private final TimestampFormatter timestamps;
+    private final StringBuilder text = new StringBuilder();
+
+    private TextFieldWriter(SqlType type, String prefix, boolean json) {
+        super(type, prefix, json ? prefix + "null" : prefix);
+        this.json = json;
+        delimiter = json ? '"' : '|';
+        firstLiteral = json ? ' ' : '\0';
+        timestamps = new TimestampFormatter(type);
+    }
+
+    static FieldWriter ofJsonMember(Column column, int columnIndex) {
+        String prefix = (columnIndex == 0 ? "{\"" : ",\"") + escapeJson(column.name()) + "\":";
+        return new TextFieldWriter(column.type(), prefix, true);
+    }
+
+    static FieldWriter ofKeyPart(SqlType type, int keyIndex) {
+        return new TextFieldWriter(type, keyIndex == 0 ? "" : "|", false);
+    }
+
+    private static String escapeJson(String text) {
+        return new String(JsonStringEncoder.getInstance().quoteAsString(text));
+    }
+
+    @Override
+    int getMaxValueBytes() {
+        return MAX_VALUE_BYTES;
+    }
+
+    @Override
+    int getMaxExpansion() {
+        return json ? CONTROL_ESCAPES[0].getLength() : 2;
+    }
+
+    @Override
+    int putValue(byte[] target, int index, Vector column, int row) {
+        long word = column.getWords()[row];
+        return switch (type.kind()) {
+            case BOOLEAN -> (word != 0 ? TRUE : FALSE).copyTo(target, index);
+            case INT, BIGINT, INTERVAL, DECIMAL -> putNumber(target, index, column, row);
+            case DOUBLE -> drainText(target, index, text.append(Double.longBitsToDouble(word)));
+            case TIMESTAMP -> putQuote(target, timestamps.putTimestamp(target, putQuote(target, index), word));
+            case VARCHAR ->
+                putQuote(target, putString(target, putQuote(target, index), column.getDictionary(), (int) word));
+        };
+    }
+
+    private int putQuote(byte[] target, int index) {
+        target[index] = '"';
+        return json ? index + 1 : index;
+    }
+
+    private int putNumber(byte[] target, int index, Vector column, int row) {
+        long value = column.getWords()[row];
+        if (value == Long.MIN_VALUE || column.getHighWord(row) != value >> 63) {
+            Object boxed = column.getObject(row);
+            return drainText(
+                    target, index, text.append(boxed instanceof BigDecimal decimal ? decimal.toPlainString() : boxed));
+        }
+        target[index] = '-';
+        int start = index + (int) (value >>> 63);
+        long magnitude = Math.abs(value);
+        int scale = type.scale();
+        if (scale == 0) {
+            return Digits.putNumber(target, start, magnitude);
+        }
+        long integer = 0;
+        if (scale <= Digits.MAX_EXPONENT) {
+            integer = magnitude / Digits.getPowerOfTen(scale);
+            magnitude -= integer * Digits.getPowerOfTen(scale);
+        }
+        int point = Digits.putNumber(target, start, integer);
+        target[point] = '.';
+        return Digits.putPadded(target, point + 1, magnitude, scale);
+    }
+
+    private static int drainText(byte[] target, int index, StringBuilder ascii) {
+        int length = ascii.length();
+        for (int i = 0; i < length; i++) {
+            target[index + i] = (byte) ascii.charAt(i);
+        }
+        ascii.setLength(0);
+        return index + length;
+    }
+
+    private int putString(byte[] target, int index, StringDictionary dictionary, int code) {
+        byte[] source = dictionary.getBytes();
+        int offset = dictionary.getOffset(code);
+        int length = dictionary.getLength(code);
+        if (length == 0 && !json) {
+            return EMPTY_KEY.copyTo(target, index);
+        }
+        for (int copied = 0; ; copied += Long.BYTES) {
+            long word = ByteReader.getLong(source, offset + copied);
+            ByteWriter.putLong(target, index + copied, word);
+            long escapes =
+                    Utf8.findEqual(word, delimiter) | Utf8.findEqual(word, '\\') | Utf8.findBelow(word, firstLiteral);
+            if (copied + (Long.numberOfTrailingZeros(escapes) >>> 3) >= length) {
+                return index + length;
+            }
+            if (escapes != 0) {
+                return putEscaped(target, index + copied, source, offset + copied, offset + length);
+            }
+        }
+    }
+
+    private int putEscaped(byte[] target, int index, byte[] source, int start, int end) {
+        int next = index;
+        for (int i = start; i < end; i++) {
+            byte character = source[i];
+            if (character >= 0 && character < firstLiteral) {
+                next = CONTROL_ESCAPES[character].copyTo(target, next);
+            } else {
+                if (character == delimiter || character == '\\') {
+                    target[next++] = '\\';
+                }
+                target[next++] = character;
+            }
+        }
+        return next;
+    }
+}

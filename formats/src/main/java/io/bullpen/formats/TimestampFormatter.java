@@ -1,0 +1,60 @@
+package io.bullpen.formats;
+
+import io.bullpen.data.SqlType;
+import java.time.LocalDate;
+
+/** Writes ISO-8601 timestamps in UTC. Successive values are close, so it keeps the text of the last day and second. */
+final class TimestampFormatter {
+    private static final int NANOS_PER_SECOND = 1_000_000_000;
+    private static final int SECONDS_PER_DAY = 86_400;
+    private static final int DATE_LENGTH = "yyyy-MM-dd".length();
+    private static final int SECOND_LENGTH = "yyyy-MM-ddTHH:mm:ss".length();
+
+    private final int precision;
+    private final int resolutionNanos;
+    private final byte[] text = new byte[4 * Long.BYTES];
+    private long cachedSecond = Long.MIN_VALUE;
+    private long cachedDay = Long.MIN_VALUE;
+
+    TimestampFormatter(SqlType type) {
+        precision = type.precision();
+        resolutionNanos = (int) ColumnDomain.getResolutionNanos(type);
+    }
+
+    /** Returns the index after the timestamp, and may change the 7 bytes from there. */
+    int putTimestamp(byte[] target, int index, long epochNanos) {
+        long second = Math.floorDiv(epochNanos, NANOS_PER_SECOND);
+        if (second != cachedSecond) {
+            formatSecond(second);
+        }
+        System.arraycopy(text, 0, target, index, SECOND_LENGTH);
+        int end = index + SECOND_LENGTH;
+        if (precision > 0) {
+            end = putField(
+                    target, end, '.', (int) (epochNanos - second * NANOS_PER_SECOND) / resolutionNanos, precision);
+        }
+        target[end] = 'Z';
+        return end + 1;
+    }
+
+    private void formatSecond(long second) {
+        cachedSecond = second;
+        long day = Math.floorDiv(second, SECONDS_PER_DAY);
+        if (day != cachedDay) {
+            cachedDay = day;
+            LocalDate date = LocalDate.ofEpochDay(day);
+            int index = Digits.putPadded(text, 0, date.getYear(), 4);
+            index = putField(text, index, '-', date.getMonthValue(), 2);
+            putField(text, index, '-', date.getDayOfMonth(), 2);
+        }
+        int secondOfDay = Math.floorMod(second, SECONDS_PER_DAY);
+        int index = putField(text, DATE_LENGTH, 'T', secondOfDay / 3600, 2);
+        index = putField(text, index, ':', secondOfDay / 60 % 60, 2);
+        putField(text, index, ':', secondOfDay % 60, 2);
+    }
+
+    private static int putField(byte[] target, int index, char separator, int value, int width) {
+        target[index] = (byte) separator;
+        return Digits.putPadded(target, index + 1, value, width);
+    }
+}
