@@ -5,6 +5,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Table;
+import io.bullpen.sql.binder.QueryBinder;
 import java.util.Collection;
 import java.util.List;
 
@@ -14,16 +15,16 @@ public final class QueryTranslator {
 
     /** Translates the SELECT of a standing query. */
     public static LogicalPlan translateQuery(SqlText query, Collection<? extends Table> tables) {
-        throw new UnsupportedOperationException("translateQuery");
+        return new QueryBinder(query).bindStandingQuery(tables);
     }
 
     /** Translates a SELECT that runs once, which may read stored rows and have ORDER BY and LIMIT. */
     public static BoundedQuery translateSelect(SqlText query, Collection<? extends Table> tables) {
-        throw new UnsupportedOperationException("translateSelect");
+        return new QueryBinder(query).bindBoundedQuery(tables);
     }
 
     /** Translates a scalar expression over the {@code columns} of {@code table}, and converts it to {@code type}. */
     public static Expression translateExpression(SqlText expression, String table, List<Column> columns, SqlType type) {
-        throw new UnsupportedOperationException("translateExpression");
+        return new QueryBinder(expression).bindExpression(table, columns, type);
     }
 }

@@ -1,0 +1,75 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+
+/** The arguments of a call of the upper-case {@code function}. Each getter checks and converts one by 0-based index. */
+record Arguments(String function, List<Expression> values) {
+    Arguments requireCount(int count) {
+        return requireCount(count, count);
+    }
+
+    Arguments requireCount(int minimum, int maximum) {
+        if (values.size() < minimum || values.size() > maximum) {
+            String bound = values.size() < minimum ? "at least " + minimum : "at most " + maximum;
+            throw new QueryException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "%s has %d arguments; pass %s"
+                            .formatted(function, values.size(), minimum == maximum ? minimum : bound));
+        }
+        return this;
+    }
+
+    boolean hasValue(int index) {
+        return index < values.size();
+    }
+
+    Expression getValue(int index) {
+        return Coercions.requireStorable(values.get(index));
+    }
+
+    Expression getNumber(int index) {
+        return Coercions.requireNumber(values.get(index), describeArgument(index));
+    }
+
+    Expression getDouble(int index) {
+        return Coercions.requireType(values.get(index), SqlType.DOUBLE, describeArgument(index));
+    }
+
+    Expression getInteger(int index) {
+        Expression number = getNumber(index);
+        if (!TypeRules.isInteger(number.type())) {
+            throw Coercions.createMismatchError(describeArgument(index), "INT or BIGINT", number);
+        }
+        return number;
+    }
+
+    Expression getString(int index) {
+        return Coercions.requireType(values.get(index), SqlType.VARCHAR, describeArgument(index));
+    }
+
+    Expression getTimestamp(int index) {
+        return Coercions.requireTimestamp(values.get(index), describeArgument(index));
+    }
+
+    String getConstant(int index, SqlType type) {
+        return Literals.requireConstant(values.get(index), type, describeArgument(index));
+    }
+
+    int getIntConstant(int index, int minimum, int maximum) {
+        return (int) Literals.requireInteger(values.get(index), describeArgument(index), minimum, maximum);
+    }
+
+    QueryException createValueError(int index, String actual, String expected) {
+        return new QueryException(
+                SqlState.INVALID_PARAMETER_VALUE,
+                "%s cannot be '%s'; use %s".formatted(describeArgument(index), actual, expected));
+    }
+
+    private String describeArgument(int index) {
+        return "argument " + (index + 1) + " of " + function;
+    }
+}

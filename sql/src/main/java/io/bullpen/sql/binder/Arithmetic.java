@@ -1,0 +1,63 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.sql.lexer.Timestamps;
+import java.util.List;
+
+/** Builds typed arithmetic on numbers, timestamps and literal intervals. */
+final class Arithmetic {
+    private Arithmetic() {}
+
+    static Expression buildBinary(ScalarFunction function, String symbol, Expression left, Expression right) {
+        boolean isCommutative = function == ScalarFunction.ADD || function == ScalarFunction.MULTIPLY;
+        if (right.type().kind() == TypeKind.INTERVAL) {
+            return applyInterval(function, left, Literals.requireIntervalNanos(right, "the interval"));
+        }
+        if (left.type().kind() == TypeKind.INTERVAL && isCommutative) {
+            return applyInterval(function, right, Literals.requireIntervalNanos(left, "the interval"));
+        }
+        if (left.type().kind() == TypeKind.TIMESTAMP) {
+            throw new QueryException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "operator %s does not apply to %s and %s; use an INTERVAL, or TIMESTAMPDIFF for a difference"
+                            .formatted(symbol, left.type(), right.type()));
+        }
+        String description = "each operand of " + symbol;
+        List<Expression> operands = Coercions.promoteOperands(
+                symbol,
+                Coercions.requireNumber(Coercions.adaptLiteral(left, right.type()), description),
+                Coercions.requireNumber(Coercions.adaptLiteral(right, left.type()), description));
+        SqlType type = TypeRules.deriveArithmeticType(
+                function, operands.getFirst().type(), operands.getLast().type());
+        return new Call(function, operands, type);
+    }
+
+    static Expression buildNegation(Expression operand) {
+        if (operand.type().kind() == TypeKind.INTERVAL) {
+            return Literals.ofInterval(-Literals.requireIntervalNanos(operand, "the interval"));
+        }
+        Expression number = Coercions.requireNumber(operand, "the operand of -");
+        return new Call(ScalarFunction.NEGATE, List.of(number), number.type());
+    }
+
+    /** Adds or subtracts an interval and a timestamp, or multiplies an interval by a literal. */
+    static Expression applyInterval(ScalarFunction function, Expression operand, long nanos) {
+        if (function == ScalarFunction.MULTIPLY) {
+            long maximum = Long.MAX_VALUE / Math.max(1, Math.abs(nanos));
+            return Literals.ofInterval(
+                    nanos * Literals.requireInteger(operand, "the count of intervals", -maximum, maximum));
+        }
+        if (function != ScalarFunction.ADD && function != ScalarFunction.SUBTRACT) {
+            throw new QueryException(SqlState.DATATYPE_MISMATCH, "cannot divide by an INTERVAL; use TIMESTAMPDIFF");
+        }
+        Expression timestamp = Coercions.requireTimestamp(operand, "the operand beside an INTERVAL");
+        SqlType type = SqlType.ofTimestamp(Math.max(timestamp.type().precision(), Timestamps.computePrecision(nanos)));
+        return new Call(function, List.of(timestamp, Literals.ofInterval(nanos)), type);
+    }
+}

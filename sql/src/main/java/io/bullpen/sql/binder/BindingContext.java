@@ -1,0 +1,120 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlNode;
+
+/** The state that the binders of one query share: its syntax, and the columns of its plan. */
+final class BindingContext {
+    private final QuerySyntax syntax;
+    private final Map<String, Boolean> nullabilityByColumn = new HashMap<>();
+
+    /** Bounds that a window table function exposes, which have no value until GROUP BY replaces them. */
+    private final Set<ColumnReference> ungroupedBounds = new HashSet<>();
+
+    private int generatedNameCount;
+
+    BindingContext(QuerySyntax syntax) {
+        this.syntax = syntax;
+    }
+
+    QueryException createError(SqlNode node, SqlState state, String message) {
+        return syntax.getToken(node.getParserPosition()).createError(state, message);
+    }
+
+    QueryException createUnsupportedError(SqlNode node, String message) {
+        return createError(node, SqlState.FEATURE_NOT_SUPPORTED, message);
+    }
+
+    /** Runs {@code action}, and gives the position of {@code node} to an error that has none. */
+    <T> T locateErrors(SqlNode node, Supplier<T> action) {
+        try {
+            return action.get();
+        } catch (QueryException error) {
+            throw error.getPosition() > 0
+                    ? error
+                    : createError(node, error.getState(), String.valueOf(error.getMessage()));
+        }
+    }
+
+    ColumnReference declareColumn(Column column) {
+        nullabilityByColumn.put(column.name(), column.nullable());
+        return new ColumnReference(column.name(), column.type());
+    }
+
+    /** Declares a column with a unique name that contains {@code label}. */
+    ColumnReference createColumn(String label, SqlType type, boolean nullable) {
+        generatedNameCount++;
+        return declareColumn(new Column("$" + label + "_" + generatedNameCount, type, nullable));
+    }
+
+    /** Declares the result column of {@code call}. No window or frame is empty, so most calls are NULL only for NULLs. */
+    AggregateCall nameCall(AggregateCall call) {
+        boolean nullable = switch (call.function()) {
+            case COUNT, COUNT_DISTINCT -> false;
+            case LAG, VAR_SAMP -> true;
+            default -> isNullable(Objects.requireNonNull(call.argument()));
+        };
+        String label = call.function().name().toLowerCase(Locale.ROOT);
+        return new AggregateCall(
+                createColumn(label, call.type(), nullable).name(), call.function(), call.argument(), call.type());
+    }
+
+    ColumnReference createUngroupedBound(String label, SqlType type) {
+        ColumnReference bound = createColumn(label, type, false);
+        ungroupedBounds.add(bound);
+        return bound;
+    }
+
+    /** Returns {@code expression}, which is about to enter the plan and so must not read an ungrouped window bound. */
+    Expression requireComputable(SqlNode node, Expression expression) {
+        if (!ungroupedBounds.isEmpty()
+                && !Collections.disjoint(ungroupedBounds, Expressions.collectColumns(expression))) {
+            throw createUnsupportedError(
+                    node,
+                    "window columns have values only after GROUP BY window_start, window_end; use them in the select"
+                            + " list or HAVING clause of that aggregation");
+        }
+        return expression;
+    }
+
+    /** Returns false only if {@code expression} can never be NULL. */
+    boolean isNullable(Expression expression) {
+        return switch (expression) {
+            case ColumnReference column -> nullabilityByColumn.getOrDefault(column.name(), true);
+            case Literal literal -> literal.text() == null;
+            case Call call -> isNullable(call.function(), call.arguments());
+        };
+    }
+
+    private boolean isNullable(ScalarFunction function, List<Expression> arguments) {
+        return switch (function) {
+            case IS_NULL -> false;
+            case COALESCE -> arguments.stream().allMatch(this::isNullable);
+            case CASE ->
+                IntStream.range(0, arguments.size())
+                        .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
+                        .anyMatch(index -> isNullable(arguments.get(index)));
+            default -> arguments.stream().anyMatch(this::isNullable);
+        };
+    }
+}

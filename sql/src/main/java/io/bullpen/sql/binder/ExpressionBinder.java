@@ -1,0 +1,197 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.sql.lexer.TokenCursor;
+import io.bullpen.sql.lexer.TypeParser;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+
+/** Resolves the names in a scalar expression and types it. Aggregates and OVER calls go to the enclosing query. */
+final class ExpressionBinder {
+    private final BindingContext context;
+    private final Scope scope;
+    private final Function<SqlCall, Expression> aggregateBinder;
+    private final Function<SqlCall, Expression> overBinder;
+    private int depth;
+
+    /** Creates a binder for a clause that allows neither aggregates nor OVER calls. */
+    ExpressionBinder(BindingContext context, Scope scope) {
+        this(context, scope, _ -> refuseCall("an aggregate", "HAVING"), _ -> refuseCall("an OVER call", "QUALIFY"));
+    }
+
+    private ExpressionBinder(
+            BindingContext context,
+            Scope scope,
+            Function<SqlCall, Expression> aggregateBinder,
+            Function<SqlCall, Expression> overBinder) {
+        this.context = context;
+        this.scope = scope;
+        this.aggregateBinder = aggregateBinder;
+        this.overBinder = overBinder;
+    }
+
+    private static Expression refuseCall(String description, String clause) {
+        throw new QueryException(
+                SqlState.GROUPING_ERROR,
+                "%s is not allowed here; compute it in a subquery, or filter on it with %s"
+                        .formatted(description, clause));
+    }
+
+    ExpressionBinder withAggregates(Function<SqlCall, Expression> binder) {
+        return new ExpressionBinder(context, scope, binder, overBinder);
+    }
+
+    ExpressionBinder withOverCalls(Function<SqlCall, Expression> binder) {
+        return new ExpressionBinder(context, scope, aggregateBinder, binder);
+    }
+
+    Expression bindExpression(SqlNode node) {
+        return context.locateErrors(node, () -> {
+            depth++;
+            ExpressionLimits.requireDepth(depth);
+            Expression expression = switch (node) {
+                case SqlIdentifier identifier -> scope.resolveField(identifier).expression();
+                case SqlLiteral literal -> bindLiteral(literal);
+                case SqlCall call -> ExpressionLimits.requireWithinLimits(bindCall(call));
+                default ->
+                    throw context.createError(node, SqlState.SYNTAX_ERROR, "syntax error; expected an expression");
+            };
+            depth--;
+            return expression;
+        });
+    }
+
+    /** Binds {@code node} and applies {@code converter}, whose errors get the node's position. */
+    <T> T bindExpression(SqlNode node, Function<Expression, T> converter) {
+        return context.locateErrors(node, () -> converter.apply(bindExpression(node)));
+    }
+
+    Expression bindCondition(SqlNode node) {
+        return bindExpression(node, condition -> Coercions.requireBoolean(condition, "the condition"));
+    }
+
+    List<Expression> bindExpressions(List<SqlNode> nodes) {
+        List<Expression> expressions = new ArrayList<>();
+        for (SqlNode node : nodes) {
+            expressions.add(bindExpression(node));
+        }
+        return expressions;
+    }
+
+    private static Literal bindLiteral(SqlLiteral literal) {
+        if (literal instanceof SqlNumericLiteral number) {
+            BigDecimal value = number.getValueAs(BigDecimal.class);
+            Literal result = number.isExact() ? Literals.tryCreateExact(value) : Literals.tryCreateDouble(value);
+            if (result == null) {
+                throw new QueryException(
+                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                        "number %s is out of range; use at most 38 digits, or a DOUBLE below 1.8e308".formatted(value));
+            }
+            return result;
+        }
+        return switch (literal.getTypeName()) {
+            case CHAR -> Literals.ofString(literal.getValueAs(String.class));
+            case BOOLEAN -> Literal.of(literal.getValue(), SqlType.BOOLEAN);
+            case NULL -> Literals.NULL;
+            default ->
+                throw new QueryException(
+                        SqlState.SYNTAX_ERROR, "syntax error at %s; expected an expression".formatted(literal));
+        };
+    }
+
+    private Expression bindCall(SqlCall call) {
+        return switch (call.getKind()) {
+            case OVER -> overBinder.apply(call);
+            case AND ->
+                Conditions.buildConnective(
+                        ScalarFunction.AND, bindExpressions(SqlNodes.flattenCalls(call, SqlKind.AND)));
+            case OR ->
+                Conditions.buildConnective(ScalarFunction.OR, bindExpressions(SqlNodes.flattenCalls(call, SqlKind.OR)));
+            case IN -> bindIn(call);
+            case NOT_IN -> Conditions.buildNot(bindIn(call));
+            case CASE -> bindCase((SqlCase) call);
+            case CAST -> bindCast(call);
+            case TRIM -> bindTrim(call);
+            case SELECT, WITH, ORDER_BY, SCALAR_QUERY, EXISTS, SOME, ALL -> throw createSubqueryError(call);
+            case ROW ->
+                throw context.createUnsupportedError(
+                        call, "row values are not supported; remove the parentheses, or compare each column");
+            default -> AggregateSyntax.isAggregate(call) ? aggregateBinder.apply(call) : bindOrdinaryCall(call);
+        };
+    }
+
+    private Expression bindOrdinaryCall(SqlCall call) {
+        boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
+        List<Expression> operands = new ArrayList<>();
+        for (SqlNode operand : call.getOperandList()) {
+            operands.add(
+                    switch (operand) {
+                        case SqlIntervalQualifier unit ->
+                            Literals.ofString(Objects.requireNonNullElse(
+                                    unit.timeFrameName, unit.getUnit().name()));
+                        case SqlIdentifier unit
+                        when takesUnit && operands.isEmpty() -> Literals.ofString(unit.toString());
+                        default -> bindExpression(operand);
+                    });
+        }
+        return Operators.buildCall(call, operands);
+    }
+
+    private Expression bindIn(SqlCall call) {
+        if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+            throw createSubqueryError(call.operand(1));
+        }
+        return Conditions.buildIn(bindExpression(call.operand(0)), bindExpressions(candidates));
+    }
+
+    private QueryException createSubqueryError(SqlNode node) {
+        return context.createUnsupportedError(
+                node, "a subquery is supported only in FROM; use JOIN to read a reference table");
+    }
+
+    private Expression bindCase(SqlCase call) {
+        List<Expression> conditions = bindExpressions(call.getWhenOperands());
+        List<Expression> results = bindExpressions(call.getThenOperands());
+        SqlNode otherwise = call.getElseOperand();
+        results.add(otherwise == null ? Literals.NULL : bindExpression(otherwise));
+        return Conditions.buildCase(conditions, results);
+    }
+
+    private Expression bindCast(SqlCall call) {
+        SqlDataTypeSpec typeName = call.operand(1);
+        SqlType type =
+                TypeParser.readType(new TokenCursor(typeName.getTypeName().names.getFirst(), 0));
+        return Coercions.castExplicitly(bindExpression(call.operand(0)), type);
+    }
+
+    private Expression bindTrim(SqlCall call) {
+        SqlLiteral side = call.operand(0);
+        String function = switch (side.getValueAs(SqlTrimFunction.Flag.class)) {
+            case LEADING -> "LTRIM";
+            case TRAILING -> "RTRIM";
+            case BOTH -> "BTRIM";
+        };
+        return ScalarFunctions.buildCall(
+                new Arguments(function, List.of(bindExpression(call.operand(2)), bindExpression(call.operand(1)))));
+    }
+}

@@ -1,0 +1,124 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.LogicalNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
+/** Collects the keys and aggregates of one SELECT, and rewrites its expressions over their results. */
+final class Grouping {
+    private final BindingContext context;
+    private final Relation input;
+    private final ExpressionBinder inputBinder;
+    private final Set<ColumnReference> inputColumns;
+    private final WindowColumns window;
+    private final List<NamedExpression> keys = new ArrayList<>();
+    private final Map<Expression, Expression> resultsByKey = new HashMap<>();
+
+    /** The named call for each distinct unnamed one. */
+    private final Map<AggregateCall, AggregateCall> calls = new LinkedHashMap<>();
+
+    /** Groups {@code input} by {@code terms}, which must include the window. */
+    Grouping(BindingContext context, Relation input, SqlNode clause, List<Expression> terms) {
+        WindowColumns ungrouped = input.window();
+        if (ungrouped == null || terms.stream().noneMatch(ungrouped::identifiesWindow)) {
+            throw createUnwindowedError(context, clause);
+        }
+        this.context = context;
+        this.input = input;
+        inputBinder = new ExpressionBinder(context, input.scope());
+        inputColumns = input.scope().collectColumns();
+        SqlType boundType = ungrouped.end().type();
+        window = new WindowColumns(
+                ungrouped.window(),
+                context.createColumn("window_start", boundType, false),
+                context.createColumn("window_end", boundType, false),
+                true);
+        // The results of a tumbling window lie in that same window and no other, so they can be grouped by it again.
+        if (ungrouped.grouped() && window.window().kind() != Window.Kind.TUMBLE) {
+            throw context.createUnsupportedError(
+                    clause,
+                    "results of overlapping windows cannot be grouped again; apply TUMBLE to their window_time");
+        }
+        resultsByKey.put(ungrouped.start(), window.start());
+        resultsByKey.put(ungrouped.end(), window.end());
+        terms.stream()
+                .filter(term -> !ungrouped.isWindowColumn(term))
+                .distinct()
+                .forEach(term -> addKey(context.requireComputable(clause, term)));
+    }
+
+    static QueryException createUnwindowedError(BindingContext context, SqlNode node) {
+        return context.createUnsupportedError(
+                node,
+                "an aggregation needs a window; add OVER (...), or select from TABLE(TUMBLE(TABLE t,"
+                        + " DESCRIPTOR(time_column), INTERVAL '1' SECOND)) and GROUP BY window_start, window_end");
+    }
+
+    private void addKey(Expression key) {
+        ColumnReference result =
+                context.createColumn(input.scope().findName(key).orElse("key"), key.type(), context.isNullable(key));
+        keys.add(new NamedExpression(result.name(), Coercions.requireStorable(key)));
+        // A literal stays in place, because some functions require one.
+        if (!(key instanceof Literal)) {
+            resultsByKey.put(key, result);
+        }
+    }
+
+    Expression bindAggregate(SqlCall call) {
+        AggregateSyntax syntax = AggregateSyntax.of(call);
+        if (syntax.nullTreatment() == SqlKind.RESPECT_NULLS) {
+            throw context.createUnsupportedError(call, "the aggregates of a window skip NULLs; remove RESPECT NULLS");
+        }
+        return syntax.bindAggregate(
+                node -> context.requireComputable(node, inputBinder.bindExpression(node)),
+                unnamed -> calls.computeIfAbsent(unnamed, context::nameCall).toReference());
+    }
+
+    /** Rewrites {@code expression}, which was bound from {@code node}, over the results of the aggregation. */
+    Expression rewriteExpression(SqlNode node, Expression expression) {
+        Expression rewritten = Expressions.substitute(expression, resultsByKey);
+        for (ColumnReference column : Expressions.collectColumns(rewritten)) {
+            if (inputColumns.contains(column)) {
+                String description = input.scope()
+                        .findName(column)
+                        .map(name -> "column \"" + name + '"')
+                        .orElse("expression");
+                throw context.createError(
+                        node,
+                        SqlState.GROUPING_ERROR,
+                        description + " is not grouped; add it to GROUP BY, or use it in an aggregate");
+            }
+        }
+        return rewritten;
+    }
+
+    /** Builds the aggregation of the calls bound so far. Its scope serves only to name the window's time. */
+    Relation buildRelation() {
+        LogicalNode node = new LogicalNode.WindowAggregate(
+                input.node(),
+                window.window(),
+                List.copyOf(keys),
+                window.start(),
+                window.end(),
+                List.copyOf(calls.values()));
+        Expression time = window.buildTime();
+        return new Relation(node, new Scope(List.of(new Scope.Field("", "window_time", time))), time, window);
+    }
+}

@@ -1,0 +1,161 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.table.ReferenceTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the condition of a join to a reference table, which must determine that table's primary key. */
+final class JoinBinder {
+    private final BindingContext context;
+    private final SqlJoin join;
+    private final Relation input;
+    private final ReferenceTable table;
+    private final Scope tableScope;
+    private final Set<ColumnReference> tableColumns;
+    private final List<Expression> keyColumns;
+    private final Map<Expression, Expression> keysByColumn = new HashMap<>();
+    private final List<Expression> residuals = new ArrayList<>();
+
+    /** Creates a binder whose {@code tableScope} has one new column for each column of {@code table}. */
+    JoinBinder(BindingContext context, SqlJoin join, Relation input, ReferenceTable table, Scope tableScope) {
+        this.context = context;
+        this.join = join;
+        this.input = input;
+        this.table = table;
+        this.tableScope = tableScope;
+        tableColumns = tableScope.collectColumns();
+        keyColumns = table.primaryKeyIndexes().stream()
+                .map(index -> tableScope.fields().get(index).expression())
+                .toList();
+    }
+
+    Relation bindJoin() {
+        SqlNode condition = join.getCondition();
+        boolean outer = join.getJoinType() == JoinType.LEFT;
+        if (condition == null || join.isNatural() || (!outer && join.getJoinType() != JoinType.INNER)) {
+            throw context.createUnsupportedError(
+                    join.getRight(), "this kind of join is not supported; use JOIN or LEFT JOIN, with ON or USING");
+        }
+        Scope scope = context.locateErrors(
+                condition, () -> condition instanceof SqlNodeList names ? bindUsing(names) : bindOn(condition));
+        if (keysByColumn.size() < keyColumns.size()) {
+            String key = table.primaryKeyIndexes().stream()
+                    .map(table.columns()::get)
+                    .map(column -> column.name() + " " + column.type())
+                    .collect(Collectors.joining(", "));
+            throw context.createUnsupportedError(
+                    condition,
+                    "the join must look up the primary key of \"%s\"; equate each of (%s) to a value of its type"
+                            .formatted(table.name(), key));
+        }
+        List<Expression> keys = keyColumns.stream().map(keysByColumn::get).toList();
+        Stream.concat(keys.stream(), residuals.stream())
+                .forEach(expression -> context.requireComputable(condition, expression));
+        List<String> columnNames =
+                tableColumns.stream().map(ColumnReference::name).toList();
+        Relation joined = input.withNode(new LogicalNode.LookupJoin(input.node(), table, keys, columnNames, outer))
+                .withScope(scope);
+        if (residuals.isEmpty()) {
+            return joined;
+        }
+        Expression residual = Expressions.combineConjuncts(residuals);
+        return outer ? joined.withScope(guardTableFields(scope, residual)) : joined.withFilter(residual);
+    }
+
+    private Scope bindOn(SqlNode condition) {
+        Scope scope = input.scope().appendFields(tableScope.fields());
+        ExpressionBinder binder = new ExpressionBinder(context, scope);
+        for (SqlNode conjunct : SqlNodes.flattenCalls(condition, SqlKind.AND)) {
+            if (conjunct instanceof SqlCall call && call.getKind() == SqlKind.EQUALS) {
+                addEquality(binder.bindExpression(call.operand(0)), binder.bindExpression(call.operand(1)));
+            } else {
+                residuals.add(binder.bindCondition(conjunct));
+            }
+        }
+        return scope;
+    }
+
+    /** Returns a scope in which the USING columns come first, and their copies in the table are hidden. */
+    private Scope bindUsing(SqlNodeList names) {
+        List<Scope.Field> common = new ArrayList<>();
+        List<Scope.Field> others =
+                new ArrayList<>(input.scope().appendFields(tableScope.fields()).fields());
+        for (SqlNode name : names) {
+            Scope.Field left = input.scope().resolveField((SqlIdentifier) name);
+            Scope.Field right = tableScope.resolveField((SqlIdentifier) name);
+            if (others.remove(left)) {
+                addEquality(left.expression(), right.expression());
+                common.add(left);
+                others.set(
+                        others.indexOf(right), new Scope.Field(right.table(), right.name(), right.expression(), true));
+            }
+        }
+        return new Scope(common).appendFields(others);
+    }
+
+    private void addEquality(Expression left, Expression right) {
+        Expression equality = Conditions.buildComparison(ScalarFunction.EQUAL, left, right);
+        if (!tryAddKey(left, right) && !tryAddKey(right, left)) {
+            residuals.add(equality);
+        }
+    }
+
+    private boolean tryAddKey(Expression column, Expression value) {
+        if (!keyColumns.contains(column) || !Collections.disjoint(tableColumns, Expressions.collectColumns(value))) {
+            return false;
+        }
+        Expression key = tryConvertKey(value, column.type());
+        return key != null && keysByColumn.putIfAbsent(column, key) == null;
+    }
+
+    /** Converts {@code value} to the type of a key column, unless that could round it or fail. */
+    private static @Nullable Expression tryConvertKey(Expression value, SqlType type) {
+        if (value instanceof Literal literal) {
+            return Literals.tryConvert(literal, type);
+        }
+        if (TypeRules.deriveCommonType(value.type(), type).equals(type)
+                && value.type().scale() <= type.scale()) {
+            return Coercions.convertValue(value, type);
+        }
+        if (value.type().equals(SqlType.BIGINT) && type.equals(SqlType.INT)) {
+            Expression fits = Conditions.buildBetween(
+                    value, Literals.ofInt(Integer.MIN_VALUE), Literals.ofInt(Integer.MAX_VALUE));
+            return Conditions.buildGuard(fits, Coercions.convertValue(value, type));
+        }
+        return null;
+    }
+
+    /** A row matches at most once, so a failed residual of an outer join only makes the table's columns NULL. */
+    private Scope guardTableFields(Scope scope, Expression residual) {
+        return new Scope(scope.fields().stream()
+                .map(field -> tableColumns.contains(field.expression())
+                        ? new Scope.Field(
+                                field.table(),
+                                field.name(),
+                                Conditions.buildGuard(residual, field.expression()),
+                                field.hidden())
+                        : field)
+                .toList());
+    }
+}

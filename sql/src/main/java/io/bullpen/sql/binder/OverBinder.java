@@ -1,0 +1,182 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.logical.LogicalNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+
+/** Collects the OVER calls of one SELECT. Calls with the same PARTITION BY become one node. */
+final class OverBinder {
+    private static final Frame ALL_PRECEDING_ROWS = new Frame(Frame.Unit.ROWS, Frame.UNBOUNDED);
+
+    private record Ranking(List<Expression> keys, List<SortKey> order) {}
+
+    private final BindingContext context;
+    private final Relation input;
+    private final Function<SqlNode, Expression> binder;
+    private final List<SqlNode> definitions;
+
+    /** By partition key, the named call for each distinct unnamed one. */
+    private final Map<List<Expression>, Map<OverCall, OverCall>> callsByKey = new LinkedHashMap<>();
+
+    private final Map<Ranking, ColumnReference> ranks = new LinkedHashMap<>();
+
+    /** Creates a collector whose {@code binder} binds an expression over the rows of {@code input}. */
+    OverBinder(
+            BindingContext context, Relation input, Function<SqlNode, Expression> binder, List<SqlNode> definitions) {
+        this.context = context;
+        this.input = input;
+        this.binder = binder;
+        this.definitions = definitions;
+    }
+
+    Expression bindOverCall(SqlCall over) {
+        AggregateSyntax syntax = AggregateSyntax.of(over.operand(0));
+        validateModifiers(syntax);
+        WindowSpecification window = WindowSpecification.resolveWindow(over.operand(1), definitions);
+        List<Expression> keys =
+                window.partitionBy().stream().map(binder).distinct().toList();
+        WindowColumns columns = input.window();
+        if (columns != null && keys.stream().anyMatch(columns::identifiesWindow)) {
+            return bindRanking(
+                    syntax,
+                    window,
+                    keys.stream().filter(key -> !columns.isWindowColumn(key)).toList());
+        }
+        requireEventOrder(over, window.orderBy());
+        Frame frame = window.bindFrame(context);
+        return switch (syntax.getName()) {
+            case "ROW_NUMBER" -> countRows(keys, ALL_PRECEDING_ROWS);
+            case "LAG" -> bindLag(syntax.bindArguments(binder).requireCount(1, 3), keys);
+            case "EMA" -> bindEma(syntax, keys, frame);
+            default -> syntax.bindAggregate(binder, call -> addCall(keys, new OverCall(call, frame, 0)));
+        };
+    }
+
+    private void validateModifiers(AggregateSyntax syntax) {
+        String name = syntax.getName();
+        boolean keepsNulls =
+                Set.of("FIRST_VALUE", "LAST_VALUE", "LAG", "ROW_NUMBER").contains(name);
+        if (keepsNulls && (syntax.filter() != null || syntax.nullTreatment() == SqlKind.IGNORE_NULLS)) {
+            throw context.createUnsupportedError(
+                    syntax.call(),
+                    name + " over a frame supports neither FILTER nor IGNORE NULLS; remove those rows with WHERE");
+        }
+        if (name.equals("ROW_NUMBER")) {
+            syntax.bindArguments(binder).requireCount(0);
+        }
+    }
+
+    private void requireEventOrder(SqlCall over, SqlNodeList orderBy) {
+        WindowColumns columns = input.window();
+        if (columns != null && !columns.grouped()) {
+            throw context.createUnsupportedError(
+                    over,
+                    "OVER cannot read the rows of a window table function; add GROUP BY window_start, window_end first");
+        }
+        if (orderBy.size() == 1) {
+            SortKey key = SqlNodes.bindSortKey(orderBy.getFirst(), binder);
+            boolean isTime = key.expression().equals(input.eventTime())
+                    || (columns != null && columns.identifiesWindow(key.expression()));
+            if (isTime && !key.descending()) {
+                return;
+            }
+        }
+        throw context.createUnsupportedError(
+                orderBy.isEmpty() ? over : orderBy.getLast(),
+                "OVER must ORDER BY the event time alone, ascending; " + input.describeEventTime());
+    }
+
+    private Expression bindRanking(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
+        if (!syntax.getName().equals("ROW_NUMBER")) {
+            throw context.createUnsupportedError(
+                    syntax.call(),
+                    syntax.getName() + " cannot be partitioned by window; use ROW_NUMBER, or GROUP BY the window");
+        }
+        List<SortKey> order = window.orderBy().stream()
+                .map(term -> SqlNodes.bindSortKey(term, binder))
+                .toList();
+        return ranks.computeIfAbsent(
+                new Ranking(keys, order), _ -> context.createColumn("rank", SqlType.BIGINT, false));
+    }
+
+    private Expression bindLag(Arguments arguments, List<Expression> keys) {
+        int distance = arguments.hasValue(1) ? arguments.getIntConstant(1, 0, WindowSpecification.MAX_FRAME_ROWS) : 1;
+        Frame frame = new Frame(Frame.Unit.ROWS, distance);
+        Expression value = arguments.getValue(0);
+        Expression lag = addCall(
+                keys, new OverCall(new AggregateCall("", AggregateFunction.LAG, value, value.type()), frame, 0));
+        if (!arguments.hasValue(2)) {
+            return lag;
+        }
+        // The default replaces a missing row, but not a NULL in an existing one.
+        Expression rowExists =
+                Conditions.buildComparison(ScalarFunction.GREATER, countRows(keys, frame), Literals.ofInt(distance));
+        return Conditions.buildCase(List.of(rowExists), List.of(lag, arguments.getValue(2)));
+    }
+
+    private Expression bindEma(AggregateSyntax syntax, List<Expression> keys, Frame frame) {
+        Arguments arguments = syntax.bindArguments(binder).requireCount(2);
+        double alpha = Double.parseDouble(arguments.getConstant(1, SqlType.DOUBLE));
+        if (alpha <= 0 || alpha > 1) {
+            throw arguments.createValueError(
+                    1,
+                    Double.toString(alpha),
+                    "a smoothing factor above 0 and at most 1; n periods correspond to 2 / (n + 1)");
+        }
+        if (frame.preceding() != Frame.UNBOUNDED) {
+            throw context.createUnsupportedError(syntax.call(), "EMA covers all preceding rows; remove the frame");
+        }
+        Expression value = syntax.applyFilter(arguments.getDouble(0), binder);
+        return addCall(
+                keys,
+                new OverCall(
+                        new AggregateCall("", AggregateFunction.EMA, value, SqlType.DOUBLE),
+                        ALL_PRECEDING_ROWS,
+                        alpha));
+    }
+
+    private Expression countRows(List<Expression> keys, Frame frame) {
+        return addCall(
+                keys, new OverCall(new AggregateCall("", AggregateFunction.COUNT, null, SqlType.BIGINT), frame, 0));
+    }
+
+    private Expression addCall(List<Expression> keys, OverCall unnamed) {
+        return callsByKey
+                .computeIfAbsent(keys, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(
+                        unnamed,
+                        _ -> new OverCall(context.nameCall(unnamed.aggregate()), unnamed.frame(), unnamed.alpha()))
+                .aggregate()
+                .toReference();
+    }
+
+    /** Appends the nodes of the collected calls to {@code relation}. A ranking keeps all rows until it is limited. */
+    Relation appendNodes(Relation relation) {
+        LogicalNode node = relation.node();
+        for (Map.Entry<List<Expression>, Map<OverCall, OverCall>> entry : callsByKey.entrySet()) {
+            node = new LogicalNode.Over(
+                    node, entry.getKey(), List.copyOf(entry.getValue().values()));
+        }
+        for (Map.Entry<Ranking, ColumnReference> entry : ranks.entrySet()) {
+            node = new LogicalNode.WindowTopN(
+                    node, entry.getKey().keys(), entry.getKey().order(), Integer.MAX_VALUE, entry.getValue());
+        }
+        return relation.withNode(node);
+    }
+}

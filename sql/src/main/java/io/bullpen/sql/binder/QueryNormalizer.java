@@ -1,0 +1,183 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.lexer.Intervals;
+import io.bullpen.sql.lexer.Timestamps;
+import io.bullpen.sql.lexer.Token;
+import io.bullpen.sql.lexer.TokenCursor;
+import io.bullpen.sql.lexer.TypeParser;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Rewrites a query into the standard SQL that Calcite parses, with one token per line, so that a line number in
+ * Calcite's output identifies the original token.
+ *
+ * <p>It quotes every word that is not one of our keywords, which frees the hundreds that Calcite reserves, such as
+ * {@code open} and {@code value}. Type names become quoted identifiers, {@code x::t} becomes a CAST, and an interval
+ * becomes a call of {@link #INTERVAL_FUNCTION} on its nanoseconds.
+ */
+final class QueryNormalizer {
+    static final String INTERVAL_FUNCTION = "$interval";
+
+    private static final int MAX_NESTING_DEPTH = 100;
+    private static final int MAX_NUMBER_LENGTH = 100;
+
+    /** Calcite's time to parse a run of operators grows with the square of its length. */
+    private static final int MAX_RUN_LENGTH = 10_000;
+
+    private static final Set<String> KEYWORDS = splitList("""
+            all, and, as, asc, between, by, case, cross, desc, distinct, else, end, escape, except, exists, false,
+            following, from, full, group, having, ilike, in, inner, intersect, is, join, lateral, left, like, limit,
+            natural, not, null, offset, on, or, order, outer, over, preceding, qualify, right, select, table, then,
+            true, union, unknown, using, values, when, where, window, with""");
+    private static final Set<String> KEYWORD_PAIRS = splitList("""
+            cast (, ceil (, ceiling (, extract (, filter (, floor (, position (, substring (, trim (, ( both,
+            ( leading, ( trailing, as of, current row, fetch first, fetch next, for system_time, ignore nulls,
+            nulls first, nulls last, partition by, respect nulls, row only, rows only, unbounded following,
+            unbounded preceding""");
+
+    /** A line of output, and the token that it stands for. */
+    record Line(String text, Token token) {}
+
+    /** An open parenthesis or CASE, with the state to restore at its end. */
+    private record Bracket(Token predecessor, boolean isWindow, int operandStart, int runLength) {}
+
+    private final TokenCursor cursor;
+    private final List<Line> lines = new ArrayList<>();
+    private final Deque<Bracket> brackets = new ArrayDeque<>();
+
+    /** The index of the first line of the latest operand. */
+    private int operandStart;
+
+    /** The count of tokens at the current nesting depth since the last comma. */
+    private int runLength;
+
+    QueryNormalizer(TokenCursor cursor) {
+        this.cursor = cursor;
+    }
+
+    List<Line> normalizeTokens() {
+        while (!cursor.isAtEnd()) {
+            Token previous = cursor.peekToken(-1);
+            Token token = cursor.readToken();
+            runLength = token.matches(",") ? 0 : runLength + 1;
+            requireLimit(token, runLength, MAX_RUN_LENGTH, "tokens between commas; use IN for a list of values");
+            switch (token.kind()) {
+                case WORD -> normalizeWord(previous, token);
+                case QUOTED_IDENTIFIER -> appendIdentifier(previous, token);
+                case STRING -> appendOperand(SqlScript.quoteString(token.value()), token);
+                case SYMBOL -> normalizeSymbol(previous, token);
+                case NUMBER -> {
+                    requireLimit(token, token.value().length(), MAX_NUMBER_LENGTH, "digits in a number; round it");
+                    appendOperand(token.value(), token);
+                }
+                default -> throw cursor.createSyntaxError(token, "bind a value to the parameter");
+            }
+        }
+        return lines;
+    }
+
+    private void normalizeWord(Token previous, Token word) {
+        Token next = cursor.peekToken();
+        boolean precedesString = next.kind() == Token.Kind.STRING;
+        boolean precedesNegatedString = next.matches("-") && cursor.peekToken(1).kind() == Token.Kind.STRING;
+        if (word.matches("interval") && (precedesString || precedesNegatedString || next.kind() == Token.Kind.NUMBER)) {
+            appendOperand('"' + INTERVAL_FUNCTION + "\"(" + Intervals.readInterval(cursor) + ")", word);
+        } else if (precedesString && (word.matches("timestamp") || word.matches("date"))) {
+            SqlType type =
+                    SqlType.ofTimestamp(Timestamps.computePrecision(Timestamps.parseTimestamp(cursor.readToken())));
+            appendOperand("CAST(%s AS \"%s\")".formatted(SqlScript.quoteString(next.value()), type), word);
+        } else if (isKeyword(previous, word, next)) {
+            normalizeSymbol(previous, word);
+        } else {
+            appendIdentifier(previous, word);
+        }
+    }
+
+    private boolean isKeyword(Token previous, Token word, Token next) {
+        if (isKeywordPair(previous, word) || isKeywordPair(word, next)) {
+            return true;
+        }
+        if (previous.matches(".") || previous.matches("as") || next.matches("=>")) {
+            return false;
+        }
+        return switch (word.value()) {
+            case "left", "right" -> !next.matches("(");
+            case "for" -> isInCall("substring");
+            case "rows", "range" ->
+                (!brackets.isEmpty() && brackets.getFirst().isWindow())
+                        || cursor.peekToken(-3).matches("offset");
+            default -> KEYWORDS.contains(word.value());
+        };
+    }
+
+    private static boolean isKeywordPair(Token first, Token second) {
+        return first.matches(first.value())
+                && second.matches(second.value())
+                && KEYWORD_PAIRS.contains(first.value() + " " + second.value());
+    }
+
+    private boolean isInCall(String function) {
+        return !brackets.isEmpty() && brackets.getFirst().predecessor().matches(function);
+    }
+
+    /** Appends a symbol or a keyword. */
+    private void normalizeSymbol(Token previous, Token token) {
+        if (token.matches("::") && !lines.isEmpty()) {
+            lines.add(operandStart, new Line("CAST(", lines.get(operandStart).token()));
+            lines.add(new Line("AS \"" + TypeParser.readType(cursor) + "\")", token));
+            return;
+        }
+        if (token.matches("(") || token.matches("case")) {
+            openBracket(previous, token);
+        } else if ((token.matches(")") || token.matches("end")) && !brackets.isEmpty()) {
+            Bracket bracket = brackets.pop();
+            operandStart = bracket.operandStart();
+            runLength = bracket.runLength();
+        }
+        boolean precedesType = token.matches("as") && isInCall("cast");
+        lines.add(new Line(precedesType ? "AS \"" + TypeParser.readType(cursor) + '"' : token.value(), token));
+    }
+
+    private void openBracket(Token previous, Token token) {
+        boolean followsName =
+                !lines.isEmpty() && (lines.getLast().text().startsWith("\"") || isKeywordPair(previous, token));
+        int start = followsName ? lines.size() - 1 : lines.size();
+        boolean continuesOperand = previous.matches("over") || previous.matches("filter");
+        boolean isSubquery =
+                cursor.peekToken().matches("select") || cursor.peekToken().matches("with");
+        boolean isWindow = previous.matches("over") || (previous.matches("as") && !isSubquery);
+        brackets.push(new Bracket(previous, isWindow, continuesOperand ? operandStart : start, runLength));
+        runLength = 0;
+        requireLimit(token, brackets.size(), MAX_NESTING_DEPTH, "levels of nesting; flatten it");
+    }
+
+    private void appendIdentifier(Token previous, Token token) {
+        if (!previous.matches(".") && !previous.matches("over")) {
+            operandStart = lines.size();
+        }
+        lines.add(new Line(SqlScript.quoteIdentifier(token.value()), token));
+    }
+
+    private void appendOperand(String text, Token token) {
+        operandStart = lines.size();
+        lines.add(new Line(text, token));
+    }
+
+    private static void requireLimit(Token token, int count, int limit, String description) {
+        if (count > limit) {
+            throw token.createError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "query has more than " + limit + " " + description);
+        }
+    }
+
+    private static Set<String> splitList(String text) {
+        return Set.of(text.split(",\\s+", -1));
+    }
+}

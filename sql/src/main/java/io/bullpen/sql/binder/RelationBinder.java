@@ -1,0 +1,195 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import io.bullpen.sql.BoundedQuery;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSnapshot;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.jspecify.annotations.Nullable;
+
+/** Binds queries and FROM items against the tables and common table expressions that are visible to them. */
+final class RelationBinder {
+    private static final int MAX_DEPTH = 200;
+
+    private record CommonTable(SqlWithItem item, RelationBinder binder) {}
+
+    private final BindingContext context;
+    private final Collection<? extends Table> tables;
+
+    /** The innermost common table expression. Its binder holds the earlier ones. */
+    private final @Nullable CommonTable commonTable;
+
+    RelationBinder(BindingContext context, Collection<? extends Table> tables) {
+        this(context, tables, null);
+    }
+
+    private RelationBinder(
+            BindingContext context, Collection<? extends Table> tables, @Nullable CommonTable commonTable) {
+        this.context = context;
+        this.tables = tables;
+        this.commonTable = commonTable;
+    }
+
+    /** Binds {@code node}, which lies within {@code depth} other relations. */
+    Relation bindRelation(SqlNode node, int depth) {
+        if (depth > MAX_DEPTH) {
+            throw context.createError(
+                    node,
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "query has more than %d nested subqueries, aliases and joins; flatten it".formatted(MAX_DEPTH));
+        }
+        return switch (node) {
+            case SqlIdentifier name -> bindName(name, depth + 1);
+            case SqlSelect select -> bindSelect(select, depth + 1);
+            case SqlWith with -> bindWith(with, depth + 1);
+            case SqlJoin join -> bindJoin(join, depth + 1);
+            case SqlCall call
+            when call.getKind() == SqlKind.AS -> {
+                Relation relation = bindRelation(call.operand(0), depth + 1);
+                yield relation.withScope(applyAlias(relation.scope(), call));
+            }
+            case SqlCall call
+            when call.getKind() == SqlKind.COLLECTION_TABLE ->
+                new WindowTableBinder(context, call.operand(0)).bindWindow(source -> bindRelation(source, depth + 1));
+            case SqlOrderBy ordered ->
+                throw context.createUnsupportedError(
+                        ordered.orderList.isEmpty()
+                                ? Objects.requireNonNullElse(ordered.fetch, node)
+                                : ordered.orderList.getFirst(),
+                        "a standing query or subquery has no ORDER BY or LIMIT; use ROW_NUMBER for the top rows of each window");
+            default ->
+                throw context.createUnsupportedError(
+                        node,
+                        node.getKind()
+                                + " is not supported here; write a SELECT that reads one stream and joins reference tables");
+        };
+    }
+
+    private Relation bindSelect(SqlSelect select, int depth) {
+        SqlNode from = select.getFrom();
+        Relation input = from == null
+                ? buildScan(BoundedQuery.describeStoredRows(BoundedQuery.NO_TABLE, List.of()))
+                : bindRelation(from, depth);
+        return context.locateErrors(select, () -> new SelectBinder(context, select, input).bindSelect());
+    }
+
+    private Relation bindWith(SqlWith with, int depth) {
+        RelationBinder binder = this;
+        for (SqlNode item : with.withList) {
+            binder = new RelationBinder(context, tables, new CommonTable((SqlWithItem) item, binder));
+        }
+        return binder.bindRelation(with.body, depth);
+    }
+
+    private Relation bindName(SqlIdentifier name, int depth) {
+        CommonTable definition = findCommonTable(name);
+        if (definition != null) {
+            SqlWithItem item = definition.item();
+            Relation relation = definition.binder().bindRelation(item.query, depth);
+            List<SqlNode> columnNames = Objects.requireNonNullElse(item.columnList, SqlNodeList.EMPTY);
+            return relation.withScope(renameFields(relation.scope(), item.name, columnNames));
+        }
+        return buildScan(
+                switch (resolveTable(name)) {
+                    case StreamTable stream -> stream;
+                    case ReferenceTable table -> BoundedQuery.describeStoredRows(table.name(), table.columns());
+                });
+    }
+
+    private Relation buildScan(StreamTable table) {
+        Scope scope = Scope.declareColumns(context, table.name(), table.columns());
+        Expression eventTime = table.timeColumnIndex() < 0
+                ? null
+                : scope.fields().get(table.timeColumnIndex()).expression();
+        return new Relation(new LogicalNode.Scan(table), scope, eventTime, null);
+    }
+
+    private Relation bindJoin(SqlJoin join, int depth) {
+        Relation input = bindRelation(join.getLeft(), depth);
+        SqlNode right = SqlNodes.unwrapCall(join.getRight(), SqlKind.AS);
+        if (right instanceof SqlSnapshot snapshot
+                && !new ExpressionBinder(context, input.scope())
+                        .bindExpression(snapshot.getPeriod())
+                        .equals(input.eventTime())) {
+            throw context.createUnsupportedError(
+                    snapshot.getPeriod(),
+                    "FOR SYSTEM_TIME AS OF must name the event time; " + input.describeEventTime());
+        }
+        if (!(SqlNodes.unwrapCall(right, SqlKind.SNAPSHOT) instanceof SqlIdentifier name
+                && findCommonTable(name) == null
+                && resolveTable(name) instanceof ReferenceTable table)) {
+            throw context.createUnsupportedError(
+                    right,
+                    "the right side of a join must name a reference table; write FROM stream JOIN reference_table");
+        }
+        boolean outer = join.getJoinType() == JoinType.LEFT;
+        Scope scope = new Scope(table.columns().stream()
+                .map(column -> new Scope.Field(
+                        table.name(),
+                        column.name(),
+                        context.createColumn(column.name(), column.type(), outer || column.nullable())))
+                .toList());
+        Scope aliased = join.getRight().getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) join.getRight()) : scope;
+        return new JoinBinder(context, join, input, table, aliased).bindJoin();
+    }
+
+    private Scope applyAlias(Scope scope, SqlCall alias) {
+        return renameFields(scope, alias.operand(1), alias.getOperandList().subList(2, alias.operandCount()));
+    }
+
+    private Scope renameFields(Scope scope, SqlIdentifier table, List<SqlNode> columnNames) {
+        List<Scope.Field> fields = scope.findFields(SqlIdentifier.STAR);
+        if (!columnNames.isEmpty() && columnNames.size() != fields.size()) {
+            throw context.createError(
+                    table,
+                    SqlState.SYNTAX_ERROR,
+                    "\"%s\" lists %d column names; list all %d".formatted(table, columnNames.size(), fields.size()));
+        }
+        return new Scope(IntStream.range(0, fields.size())
+                .mapToObj(index -> new Scope.Field(
+                        table.getSimple(),
+                        columnNames.isEmpty()
+                                ? fields.get(index).name()
+                                : columnNames.get(index).toString(),
+                        fields.get(index).expression()))
+                .toList());
+    }
+
+    private @Nullable CommonTable findCommonTable(SqlIdentifier name) {
+        CommonTable candidate = commonTable;
+        while (candidate != null && !candidate.item().name.names.equals(name.names)) {
+            candidate = candidate.binder().commonTable;
+        }
+        return candidate;
+    }
+
+    private Table resolveTable(SqlIdentifier name) {
+        for (Table table : tables) {
+            if (name.names.equals(List.of(table.name())) || name.names.equals(List.of("public", table.name()))) {
+                return table;
+            }
+        }
+        throw context.createError(
+                name,
+                SqlState.UNDEFINED_TABLE,
+                "table \"%s\" does not exist; see SHOW TABLES, or use CREATE TABLE".formatted(name));
+    }
+}

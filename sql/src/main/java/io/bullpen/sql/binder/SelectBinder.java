@@ -1,0 +1,151 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the clauses of one SELECT over its bound FROM clause. */
+final class SelectBinder {
+    private static final int MAX_LIST_LENGTH = 1_000;
+
+    private final BindingContext context;
+    private final SqlSelect select;
+    private final Relation input;
+    private final ExpressionBinder inputBinder;
+    private final @Nullable Grouping grouping;
+
+    SelectBinder(BindingContext context, SqlSelect select, Relation from) {
+        if (select.isDistinct()) {
+            throw context.createUnsupportedError(
+                    select, "SELECT DISTINCT would need unbounded state; use GROUP BY within a window");
+        }
+        this.context = context;
+        this.select = select;
+        inputBinder = new ExpressionBinder(context, from.scope());
+        SqlNode where = select.getWhere();
+        input = from.withFilter(
+                where == null ? null : context.requireComputable(where, inputBinder.bindCondition(where)));
+        SqlNodeList groupBy = select.getGroup();
+        grouping = groupBy == null
+                ? null
+                : new Grouping(
+                        context,
+                        input,
+                        groupBy,
+                        groupBy.stream().map(this::bindGroupTerm).toList());
+    }
+
+    /** A name means an input column before it means an alias, and an integer is a 1-based index in the select list. */
+    private Expression bindGroupTerm(SqlNode term) {
+        SqlNodeList items = select.getSelectList();
+        SqlNode resolved = term;
+        if (term instanceof SqlNumericLiteral) {
+            long ordinal = inputBinder.bindExpression(
+                    term, value -> Literals.requireInteger(value, "the GROUP BY index", 1, items.size()));
+            resolved = items.get((int) ordinal - 1);
+        } else if (term instanceof SqlIdentifier name
+                && input.scope().findFields(name).isEmpty()) {
+            resolved = items.stream()
+                    .filter(item -> deriveName(item, 0).equals(name.toString()))
+                    .findFirst()
+                    .orElse(term);
+        }
+        return inputBinder.bindExpression(SqlNodes.unwrapCall(resolved, SqlKind.AS));
+    }
+
+    Relation bindSelect() {
+        requireListLength(select.getWindowList().size(), "named windows");
+        ExpressionBinder groupBinder = inputBinder.withAggregates(this::bindAggregate);
+        OverBinder overBinder = new OverBinder(
+                context,
+                buildGroupedRelation(),
+                node -> finishExpression(node, groupBinder.bindExpression(node)),
+                select.getWindowList());
+        ExpressionBinder resultBinder = groupBinder.withOverCalls(overBinder::bindOverCall);
+
+        // Binding these clauses collects the calls, so it precedes building the nodes.
+        Scope result = bindSelectList(resultBinder);
+        Expression having = bindFilter(select.getHaving(), groupBinder);
+        Expression qualify = bindFilter(select.getQualify(), resultBinder);
+        return overBinder
+                .appendNodes(buildGroupedRelation().withFilter(having))
+                .withFilter(qualify)
+                .withScope(result);
+    }
+
+    private Relation buildGroupedRelation() {
+        SqlNode having = select.getHaving();
+        if (grouping == null && having != null) {
+            throw Grouping.createUnwindowedError(context, having);
+        }
+        return grouping == null ? input : grouping.buildRelation();
+    }
+
+    private Expression bindAggregate(SqlCall call) {
+        AggregateSyntax.of(call).resolveFunction();
+        if (grouping == null) {
+            throw Grouping.createUnwindowedError(context, call);
+        }
+        return grouping.bindAggregate(call);
+    }
+
+    private Scope bindSelectList(ExpressionBinder binder) {
+        List<Scope.Field> fields = new ArrayList<>();
+        for (SqlNode item : select.getSelectList()) {
+            for (Scope.Field field : expandItem(item, fields.size(), binder)) {
+                fields.add(new Scope.Field("", field.name(), finishExpression(item, field.expression())));
+            }
+            requireListLength(fields.size(), "columns");
+        }
+        return new Scope(List.copyOf(fields));
+    }
+
+    private List<Scope.Field> expandItem(SqlNode item, int index, ExpressionBinder binder) {
+        if (!(item instanceof SqlIdentifier star && star.isStar())) {
+            return List.of(new Scope.Field(
+                    "", deriveName(item, index), binder.bindExpression(SqlNodes.unwrapCall(item, SqlKind.AS))));
+        }
+        List<Scope.Field> fields = input.scope().findFields(star);
+        if (fields.isEmpty()) {
+            throw input.scope().createUndefinedError(star);
+        }
+        return fields;
+    }
+
+    private static String deriveName(SqlNode item, int index) {
+        return switch (item) {
+            case SqlIdentifier column -> column.names.getLast();
+            case SqlCall call
+            when call.getKind() == SqlKind.AS -> call.operand(1).toString();
+            default -> "expr_" + index;
+        };
+    }
+
+    private @Nullable Expression bindFilter(@Nullable SqlNode condition, ExpressionBinder binder) {
+        return condition == null ? null : finishExpression(condition, binder.bindCondition(condition));
+    }
+
+    /** Expresses {@code expression} over the rows that GROUP BY produces, or over the input if there is none. */
+    private Expression finishExpression(SqlNode node, Expression expression) {
+        Expression value = context.locateErrors(node, () -> Coercions.requireStorable(expression));
+        return grouping == null ? context.requireComputable(node, value) : grouping.rewriteExpression(node, value);
+    }
+
+    private static void requireListLength(int length, String elements) {
+        if (length > MAX_LIST_LENGTH) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "SELECT has more than %d %s; split the query".formatted(MAX_LIST_LENGTH, elements));
+        }
+    }
+}

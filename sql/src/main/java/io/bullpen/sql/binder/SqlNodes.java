@@ -1,0 +1,51 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.SortKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
+/** Accessors for Calcite's syntax tree. */
+final class SqlNodes {
+    private SqlNodes() {}
+
+    static String getFunctionName(SqlCall call) {
+        return call.getOperator().getName().toUpperCase(Locale.ROOT);
+    }
+
+    /** Returns the first operand of {@code node} if it is a call of one of {@code kinds}, and otherwise the node. */
+    static SqlNode unwrapCall(SqlNode node, SqlKind... kinds) {
+        return List.of(kinds).contains(node.getKind()) ? ((SqlCall) node).operand(0) : node;
+    }
+
+    /** Returns the operands of nested calls of {@code kind}. It does not recurse, because a chain may be long. */
+    static List<SqlNode> flattenCalls(SqlNode root, SqlKind kind) {
+        List<SqlNode> operands = new ArrayList<>();
+        Deque<SqlNode> pending = new ArrayDeque<>(List.of(root));
+        while (!pending.isEmpty()) {
+            SqlNode node = pending.pop();
+            if (node.getKind() == kind) {
+                ((SqlCall) node).getOperandList().reversed().forEach(pending::push);
+            } else {
+                operands.add(node);
+            }
+        }
+        return operands;
+    }
+
+    /** Binds an ORDER BY term. As in Flink SQL, NULL is the lowest value by default. */
+    static SortKey bindSortKey(SqlNode term, Function<SqlNode, Expression> binder) {
+        SqlNode directed = unwrapCall(term, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST);
+        boolean descending = directed.getKind() == SqlKind.DESCENDING;
+        boolean nullsFirst =
+                term.getKind() == SqlKind.NULLS_FIRST || (term.getKind() != SqlKind.NULLS_LAST && !descending);
+        return new SortKey(binder.apply(unwrapCall(directed, SqlKind.DESCENDING)), descending, nullsFirst);
+    }
+}

@@ -1,0 +1,99 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.ScalarFunction;
+import java.util.List;
+
+/** Derives result types. The rules for DECIMAL are those of Flink SQL. */
+final class TypeRules {
+    private static final int MAX_PRECISION = SqlType.MAX_DECIMAL_PRECISION;
+    private static final int MIN_ADJUSTED_SCALE = 6;
+
+    /** Each kind converts implicitly to the later ones. */
+    private static final List<TypeKind> NUMERIC_KINDS =
+            List.of(TypeKind.INT, TypeKind.BIGINT, TypeKind.DECIMAL, TypeKind.DOUBLE);
+
+    private TypeRules() {}
+
+    static boolean isNumeric(SqlType type) {
+        return NUMERIC_KINDS.contains(type.kind());
+    }
+
+    static boolean isInteger(SqlType type) {
+        return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
+    }
+
+    static boolean areCompatible(SqlType left, SqlType right) {
+        return left.kind() == right.kind() || (isNumeric(left) && isNumeric(right));
+    }
+
+    /** Returns the type to which an operand of {@code type} is converted beside a compatible {@code other}. */
+    static SqlType promoteType(SqlType type, SqlType other) {
+        if (NUMERIC_KINDS.indexOf(type.kind()) >= NUMERIC_KINDS.indexOf(other.kind())) {
+            return type;
+        }
+        return other.kind() == TypeKind.DECIMAL ? SqlType.ofDecimal(type.kind() == TypeKind.INT ? 10 : 19, 0) : other;
+    }
+
+    /** Returns the narrowest type for the values of two compatible types. */
+    static SqlType deriveCommonType(SqlType first, SqlType second) {
+        SqlType left = promoteType(first, second);
+        SqlType right = promoteType(second, first);
+        if (left.kind() != TypeKind.DECIMAL) {
+            return left.precision() >= right.precision() ? left : right;
+        }
+        int integerDigits = Math.max(countIntegerDigits(left), countIntegerDigits(right));
+        int scale = Math.min(Math.max(left.scale(), right.scale()), MAX_PRECISION - integerDigits);
+        return SqlType.ofDecimal(integerDigits + scale, scale);
+    }
+
+    /** Returns the type of an arithmetic {@code function} on operands of one numeric kind. */
+    static SqlType deriveArithmeticType(ScalarFunction function, SqlType left, SqlType right) {
+        if (left.kind() != TypeKind.DECIMAL) {
+            return left;
+        }
+        int leftDigits = countIntegerDigits(left);
+        int rightDigits = countIntegerDigits(right);
+        int maxScale = Math.max(left.scale(), right.scale());
+        return switch (function) {
+            case ADD, SUBTRACT -> fitDecimal(Math.max(leftDigits, rightDigits) + 1, maxScale);
+            case MULTIPLY -> fitDecimal(leftDigits + rightDigits + 1, left.scale() + right.scale());
+            case DIVIDE ->
+                fitDecimal(
+                        leftDigits + right.scale(), Math.max(MIN_ADJUSTED_SCALE, left.scale() + right.precision() + 1));
+            case MOD -> fitDecimal(Math.min(leftDigits, rightDigits), maxScale);
+            default -> throw new IllegalArgumentException(function + " is not an arithmetic function");
+        };
+    }
+
+    static SqlType deriveRoundType(SqlType type, int digitCount) {
+        return type.kind() != TypeKind.DECIMAL || digitCount >= type.scale()
+                ? type
+                : fitDecimal(countIntegerDigits(type) + 1, Math.max(digitCount, 0));
+    }
+
+    static SqlType deriveSumType(SqlType type) {
+        return switch (type.kind()) {
+            case DECIMAL -> SqlType.ofDecimal(MAX_PRECISION, type.scale());
+            case DOUBLE -> type;
+            default -> SqlType.BIGINT;
+        };
+    }
+
+    static SqlType deriveAverageType(SqlType type) {
+        return type.kind() == TypeKind.DOUBLE
+                ? type
+                : SqlType.ofDecimal(MAX_PRECISION, Math.max(MIN_ADJUSTED_SCALE, type.scale()));
+    }
+
+    /** Beyond 38 digits, gives up fractional digits first, but keeps at least six of them. */
+    private static SqlType fitDecimal(int integerDigits, int scale) {
+        int fittedScale = Math.min(scale, Math.max(MAX_PRECISION - integerDigits, MIN_ADJUSTED_SCALE));
+        return SqlType.ofDecimal(Math.min(integerDigits + scale, MAX_PRECISION), fittedScale);
+    }
+
+    private static int countIntegerDigits(SqlType type) {
+        return type.precision() - type.scale();
+    }
+}

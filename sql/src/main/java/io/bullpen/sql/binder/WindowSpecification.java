@@ -1,0 +1,89 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.Frame;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlWindow;
+
+/**
+ * An OVER clause in which references to named windows are resolved.
+ *
+ * @param frameClause the window that holds the frame bounds, if any were written
+ */
+record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWindow frameClause) {
+    static final int MAX_FRAME_ROWS = 1_000_000;
+
+    /** Resolves the name or specification {@code window} against the {@code definitions} of a WINDOW clause. */
+    static WindowSpecification resolveWindow(SqlNode window, List<SqlNode> definitions) {
+        if (window instanceof SqlIdentifier name) {
+            return resolveName(name.getSimple(), definitions);
+        }
+        SqlWindow own = (SqlWindow) window;
+        SqlIdentifier baseName = own.getRefName();
+        if (baseName == null) {
+            return new WindowSpecification(own.getPartitionList(), own.getOrderList(), own);
+        }
+        WindowSpecification base = resolveName(baseName.getSimple(), definitions);
+        boolean hasOrder = !own.getOrderList().isEmpty();
+        boolean hasFrame = own.getLowerBound() != null;
+        if (!own.getPartitionList().isEmpty()
+                || (hasOrder && !base.orderBy.isEmpty())
+                || (hasFrame && base.frameClause.getLowerBound() != null)) {
+            throw new QueryException(
+                    SqlState.SYNTAX_ERROR,
+                    "a clause of window \"%s\" cannot be overridden; define another window".formatted(baseName));
+        }
+        return new WindowSpecification(
+                base.partitionBy, hasOrder ? own.getOrderList() : base.orderBy, hasFrame ? own : base.frameClause);
+    }
+
+    /** A definition sees only earlier ones, which rules out cycles. */
+    private static WindowSpecification resolveName(String name, List<SqlNode> definitions) {
+        List<String> names = definitions.stream()
+                .map(window -> String.valueOf(((SqlWindow) window).getDeclName()))
+                .toList();
+        int index = names.indexOf(name);
+        if (index < 0 || index != names.lastIndexOf(name)) {
+            throw new QueryException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "window \"%1$s\" needs exactly one definition; write WINDOW %1$s AS (...)".formatted(name));
+        }
+        return resolveWindow(definitions.get(index), definitions.subList(0, index));
+    }
+
+    Frame bindFrame(BindingContext context) {
+        SqlNode lower = frameClause.getLowerBound();
+        SqlNode upper = frameClause.getUpperBound();
+        Frame.Unit unit = frameClause.isRows() ? Frame.Unit.ROWS : Frame.Unit.RANGE;
+        if (upper != null && !SqlWindow.isCurrentRow(upper)) {
+            throw createBoundError(context, upper);
+        }
+        if (lower == null || SqlWindow.isUnboundedPreceding(lower)) {
+            return new Frame(unit, Frame.UNBOUNDED);
+        }
+        if (SqlWindow.isCurrentRow(lower)) {
+            return new Frame(unit, 0);
+        }
+        if (lower.getKind() != SqlKind.PRECEDING) {
+            throw createBoundError(context, lower);
+        }
+        long preceding = new ExpressionBinder(context, Scope.EMPTY)
+                .bindExpression(
+                        ((SqlCall) lower).operand(0),
+                        distance -> unit == Frame.Unit.ROWS
+                                ? Literals.requireInteger(distance, "the count of preceding rows", 0, MAX_FRAME_ROWS)
+                                : WindowTableBinder.requireLength(distance, "the length of a RANGE frame", 0));
+        return new Frame(unit, preceding);
+    }
+
+    private static QueryException createBoundError(BindingContext context, SqlNode bound) {
+        return context.createUnsupportedError(
+                bound, "a frame must end at the current row; use BETWEEN n PRECEDING AND CURRENT ROW");
+    }
+}

@@ -1,0 +1,183 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.sql.lexer.Timestamps;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds a call of TUMBLE, HOP or CUMULATE. It adds no node, because GROUP BY later applies the window. */
+final class WindowTableBinder {
+    private static final int MAX_LENGTH_DAYS = 366;
+    private static final long MAX_LENGTH_NANOS =
+            Duration.ofDays(MAX_LENGTH_DAYS).toNanos();
+    private static final int MAX_WINDOWS_PER_ROW = 100_000;
+    private static final int MIN_BOUND_PRECISION = 3;
+
+    private final BindingContext context;
+    private final SqlCall call;
+    private final Window.Kind kind;
+
+    /** The parameter names in order. Only the last, the offset, is optional. */
+    private final List<String> parameters;
+
+    private final Map<String, SqlNode> arguments = new HashMap<>();
+
+    WindowTableBinder(BindingContext context, SqlCall call) {
+        this.context = context;
+        this.call = call;
+        String name = SqlNodes.getFunctionName(call);
+        parameters = switch (name) {
+            case "TUMBLE" -> List.of("data", "timecol", "size", "offset");
+            case "HOP" -> List.of("data", "timecol", "slide", "size", "offset");
+            case "CUMULATE" -> List.of("data", "timecol", "step", "size", "offset");
+            default ->
+                throw context.createUnsupportedError(
+                        call, "table function %s is not supported; use TUMBLE, HOP or CUMULATE".formatted(name));
+        };
+        kind = Window.Kind.valueOf(name);
+    }
+
+    /** Binds the call. {@code sourceBinder} binds its table argument. */
+    Relation bindWindow(Function<SqlNode, Relation> sourceBinder) {
+        collectArguments();
+        Relation source = sourceBinder.apply(SqlNodes.unwrapCall(getArgument("data"), SqlKind.EXPLICIT_TABLE));
+        requireGrouped(context, call, source);
+        requireEventTime(source);
+        Window window = bindIntervals();
+        int precision = LongStream.of(window.sizeNanos(), window.slideNanos(), window.offsetNanos())
+                .mapToInt(Timestamps::computePrecision)
+                .reduce(MIN_BOUND_PRECISION, Math::max);
+        SqlType type = SqlType.ofTimestamp(precision);
+        WindowColumns columns = new WindowColumns(
+                window,
+                context.createUngroupedBound("window_start", type),
+                context.createUngroupedBound("window_end", type),
+                false);
+        List<Scope.Field> added = List.of(
+                new Scope.Field("", "window_start", columns.start()),
+                new Scope.Field("", "window_end", columns.end()),
+                new Scope.Field("", "window_time", columns.buildTime()));
+        // The columns of a stacked window replace those of the window below it.
+        List<Scope.Field> retained = source.scope().fields().stream()
+                .filter(field -> added.stream().noneMatch(other -> other.name().equals(field.name())))
+                .toList();
+        return new Relation(source.node(), new Scope(retained).appendFields(added), source.eventTime(), columns);
+    }
+
+    /** Refuses a {@code relation} with a window table function that no GROUP BY has applied. */
+    static void requireGrouped(BindingContext context, SqlNode node, Relation relation) {
+        WindowColumns window = relation.window();
+        if (window != null && !window.grouped()) {
+            throw context.createUnsupportedError(
+                    node,
+                    "the rows of %s must be aggregated; add GROUP BY window_start, window_end"
+                            .formatted(window.window().kind()));
+        }
+    }
+
+    /** Returns the nanoseconds of an {@code interval} that measures a window or a frame. */
+    static long requireLength(Expression interval, String description, long minimumNanos) {
+        long nanos = Literals.requireIntervalNanos(interval, description);
+        if (nanos < minimumNanos || nanos > MAX_LENGTH_NANOS) {
+            throw new QueryException(
+                    nanos < minimumNanos ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "%s is %s; use a positive interval of at most %d days"
+                            .formatted(description, Duration.ofNanos(nanos), MAX_LENGTH_DAYS));
+        }
+        return nanos;
+    }
+
+    private void collectArguments() {
+        if (call.operandCount() > parameters.size()) {
+            throw createSignatureError();
+        }
+        for (int index = 0; index < call.operandCount(); index++) {
+            SqlNode operand = call.operand(index);
+            boolean isNamed = operand.getKind() == SqlKind.ARGUMENT_ASSIGNMENT;
+            String name = isNamed
+                    ? ((SqlCall) operand).operand(1).toString().toLowerCase(Locale.ROOT)
+                    : parameters.get(index);
+            if (!parameters.contains(name)
+                    || arguments.put(name, SqlNodes.unwrapCall(operand, SqlKind.ARGUMENT_ASSIGNMENT)) != null) {
+                throw createSignatureError();
+            }
+        }
+    }
+
+    private void requireEventTime(Relation source) {
+        if (!(getArgument("timecol") instanceof SqlCall descriptor
+                && SqlNodes.getFunctionName(descriptor).equals("DESCRIPTOR")
+                && descriptor.operandCount() == 1)) {
+            throw createSignatureError();
+        }
+        SqlNode column = descriptor.operand(0);
+        if (!new ExpressionBinder(context, source.scope())
+                .bindExpression(column)
+                .equals(source.eventTime())) {
+            throw context.createUnsupportedError(
+                    column, "DESCRIPTOR must name the event time; " + source.describeEventTime());
+        }
+    }
+
+    private Window bindIntervals() {
+        long sizeNanos = bindLength("size", 1);
+        long slideNanos = bindLength(parameters.get(2), 1);
+        long offsetNanos = arguments.containsKey("offset") ? bindLength("offset", -MAX_LENGTH_NANOS) : 0;
+        if (sizeNanos % slideNanos != 0) {
+            throw context.createError(
+                    getArgument("size"),
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the size of %s is %s; use a multiple of the %s %s, which is the argument before it"
+                            .formatted(
+                                    kind,
+                                    Duration.ofNanos(sizeNanos),
+                                    parameters.get(2),
+                                    Duration.ofNanos(slideNanos)));
+        }
+        if (sizeNanos / slideNanos > MAX_WINDOWS_PER_ROW) {
+            throw context.createError(
+                    call,
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a row lies in up to %d windows, and the limit is %d; use a larger %s"
+                            .formatted(sizeNanos / slideNanos, MAX_WINDOWS_PER_ROW, parameters.get(2)));
+        }
+        long periodNanos = kind == Window.Kind.CUMULATE ? sizeNanos : slideNanos;
+        return new Window(kind, sizeNanos, slideNanos, Math.floorMod(offsetNanos, periodNanos));
+    }
+
+    private long bindLength(String parameter, long minimumNanos) {
+        return new ExpressionBinder(context, Scope.EMPTY)
+                .bindExpression(
+                        getArgument(parameter),
+                        interval -> requireLength(interval, "the " + parameter + " of " + kind, minimumNanos));
+    }
+
+    private SqlNode getArgument(String parameter) {
+        SqlNode argument = arguments.get(parameter);
+        if (argument == null) {
+            throw createSignatureError();
+        }
+        return argument;
+    }
+
+    private QueryException createSignatureError() {
+        String intervals = String.join(", ", parameters.subList(2, parameters.size() - 1));
+        return context.createError(
+                call,
+                SqlState.UNDEFINED_FUNCTION,
+                "the arguments of %1$s are invalid; write %1$s(TABLE t, DESCRIPTOR(time_column), %2$s [, offset])"
+                        .formatted(kind, intervals));
+    }
+}

@@ -1,0 +1,13 @@
+/**
+ * Binds Calcite's syntax tree to a logical plan.
+ *
+ * <pre>
+ * tokens --QueryNormalizer--> text --Calcite--> SqlNode --SelectBinder--> Relation
+ *
+ * SelectBinder: FromBinder, WHERE, Grouping, HAVING, OverBinder, QUALIFY
+ * </pre>
+ *
+ * <p>A subquery adds no node. Its columns are expressions that the outer query inlines, which is sound because errors
+ * are values. So a plan has one projection, at its root. Nothing is simplified except exact conversions of literals.
+ */
+package io.bullpen.sql.binder;
