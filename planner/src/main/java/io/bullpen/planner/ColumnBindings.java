@@ -1,0 +1,64 @@
+package io.bullpen.planner;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.NamedExpression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Maps the columns of a logical node to expressions over physical columns, which inlines projections. */
+final class ColumnBindings {
+    /** Nested projections that each use a column twice double the inlined size at every level. */
+    private static final int MAX_EXPRESSION_NODES = 1_000_000;
+
+    private final Map<Expression, Expression> expressions = new HashMap<>();
+
+    void bindColumn(String logicalName, Expression expression) {
+        expressions.put(new ColumnReference(logicalName, expression.type()), expression);
+    }
+
+    Expression resolveExpression(Expression logical) {
+        Expression resolved = Expressions.substitute(logical, expressions);
+        countNodes(resolved, 0);
+        return resolved;
+    }
+
+    List<Expression> resolveExpressions(List<Expression> logical) {
+        return logical.stream().map(this::resolveExpression).toList();
+    }
+
+    AggregateCall resolveCall(AggregateCall call) {
+        Expression argument = call.argument();
+        return new AggregateCall(
+                call.name(), call.function(), argument == null ? null : resolveExpression(argument), call.type());
+    }
+
+    /** Returns the bindings after a projection to {@code columns}. */
+    ColumnBindings projectColumns(List<NamedExpression> columns) {
+        ColumnBindings projected = new ColumnBindings();
+        columns.forEach(column -> projected.bindColumn(column.name(), resolveExpression(column.expression())));
+        return projected;
+    }
+
+    private static int countNodes(Expression expression, int previousCount) {
+        if (previousCount >= MAX_EXPRESSION_NODES) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "an expression has more than " + MAX_EXPRESSION_NODES
+                            + " terms after its subqueries are expanded; refer to computed columns fewer times");
+        }
+        int count = previousCount + 1;
+        if (expression instanceof Call call) {
+            for (Expression argument : call.arguments()) {
+                count = countNodes(argument, count);
+            }
+        }
+        return count;
+    }
+}

@@ -1,0 +1,165 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Formats the operators on one query's path, from the scan onward, with readable labels in place of digests. */
+final class OperatorFormatter {
+    private static final int MAX_EXPRESSION_LENGTH = 160;
+
+    private final Map<String, String> labelsByColumnName = new HashMap<>();
+
+    /** The calls that the query itself needs. A shared operator also has those of other queries. */
+    private final List<String> ownCallNames = new ArrayList<>();
+
+    OperatorFormatter(StandingQuery query) {
+        for (Segment segment : QueryNormalizer.normalizeQuery(query)) {
+            switch (segment) {
+                case Segment.Over over ->
+                    over.calls()
+                            .forEach(call ->
+                                    ownCallNames.add(call.call().aggregate().name()));
+                case Segment.Aggregate aggregate -> aggregate.calls().forEach(call -> ownCallNames.add(call.name()));
+                case Segment.Rank _, Segment.Result _ -> {}
+            }
+        }
+    }
+
+    /** Formats {@code operator}, and records the labels of its columns for later operators. */
+    String formatOperator(PhysicalOperator operator) {
+        return switch (operator) {
+            case PhysicalOperator.Scan scan -> "Scan stream=" + scan.table().name();
+            case PhysicalOperator.Filter filter -> "Filter " + formatExpression(filter.predicate());
+            case PhysicalOperator.ErrorFilter filter -> "ErrorFilter " + formatExpressions(filter.expressions());
+            case PhysicalOperator.LookupJoin join -> formatJoin(join);
+            case PhysicalOperator.Exchange exchange ->
+                "Exchange routing=" + (exchange.routing() == null ? "local" : formatRouting(exchange.routing()))
+                        + (exchange.order() == null ? "" : " merge=" + formatOrder(exchange.order()));
+            case PhysicalOperator.Over over -> formatOver(over);
+            case PhysicalOperator.PaneAggregate pane ->
+                "PaneAggregate %spane=%s %s"
+                        .formatted(
+                                pane.combining() ? "combining " : "",
+                                formatDuration(pane.paneNanos()),
+                                formatAggregation(pane.keys(), pane.calls()));
+            case PhysicalOperator.WindowMerge merge -> {
+                labelsByColumnName.put(merge.windowStart().name(), "window_start");
+                labelsByColumnName.put(merge.windowEnd().name(), "window_end");
+                yield "WindowMerge window=" + formatWindow(merge.window()) + " "
+                        + formatAggregation(merge.keys(), merge.calls());
+            }
+            case PhysicalOperator.RowNumber rowNumber -> {
+                labelsByColumnName.put(rowNumber.rank().name(), "row_number");
+                yield "RowNumber keys=" + formatExpressions(rowNumber.keys());
+            }
+            case PhysicalOperator.Output output ->
+                "Output keys=" + formatExpressions(output.keys()) + " columns=" + formatExpressions(output.columns());
+        };
+    }
+
+    String formatRouting(Routing routing) {
+        return switch (routing) {
+            case Routing.ByHash _ -> "hash" + formatExpressions(routing.keys());
+            case Routing.BySourcePartition _ -> "source-partition" + formatExpressions(routing.keys());
+            case Routing.ToSingle _ -> "single";
+        };
+    }
+
+    String formatExpressions(List<Expression> expressions) {
+        return expressions.stream().map(this::formatExpression).toList().toString();
+    }
+
+    private String formatExpression(Expression expression) {
+        String text = Expressions.formatExpression(
+                expression, column -> labelsByColumnName.getOrDefault(column.name(), column.name()));
+        return text.codePointCount(0, text.length()) <= MAX_EXPRESSION_LENGTH
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, MAX_EXPRESSION_LENGTH)) + "...";
+    }
+
+    private String formatJoin(PhysicalOperator.LookupJoin join) {
+        ReferenceTable table = join.table();
+        for (int i = 0; i < table.columns().size(); i++) {
+            labelsByColumnName.put(
+                    join.columnNames().get(i),
+                    table.name() + "." + table.columns().get(i).name());
+        }
+        return "LookupJoin %s table=%s keys=%s"
+                .formatted(join.outer() ? "left" : "inner", table.name(), formatExpressions(join.keys()));
+    }
+
+    private String formatOrder(PhysicalOperator.MergeOrder order) {
+        List<String> terms = new ArrayList<>(
+                order.keys().stream().map(this::formatExpression).toList());
+        terms.add(order.tieBreakers().isEmpty() ? "event order" : "event time");
+        for (SortKey key : order.tieBreakers()) {
+            terms.add(formatExpression(key.expression()) + (key.descending() ? " DESC" : ""));
+        }
+        return terms.toString();
+    }
+
+    private String formatOver(PhysicalOperator.Over over) {
+        Map<String, String> labels = new HashMap<>();
+        for (PhysicalOperator.StartedCall started : over.calls()) {
+            OverCall call = started.call();
+            labels.put(
+                    call.aggregate().name(),
+                    formatCall(call.aggregate()) + " OVER (" + formatFrame(call.frame()) + ")");
+        }
+        return "Over keys=" + formatExpressions(over.keys()) + " " + formatOwnCalls(labels);
+    }
+
+    private String formatAggregation(List<NamedExpression> keys, List<AggregateCall> calls) {
+        keys.forEach(key -> labelsByColumnName.put(key.name(), formatExpression(key.expression())));
+        return "keys=" + formatExpressions(new GroupKeys(keys).listColumns()) + " "
+                + formatOwnCalls(calls.stream().collect(Collectors.toMap(AggregateCall::name, this::formatCall)));
+    }
+
+    private String formatOwnCalls(Map<String, String> labels) {
+        labelsByColumnName.putAll(labels);
+        List<String> own = ownCallNames.stream()
+                .distinct()
+                .map(labels::get)
+                .filter(Objects::nonNull)
+                .toList();
+        return "calls=" + own + (own.size() < labels.size() ? " other_calls=" + (labels.size() - own.size()) : "");
+    }
+
+    private String formatCall(AggregateCall call) {
+        return call.function() + "(" + (call.argument() == null ? "*" : formatExpression(call.argument())) + ")";
+    }
+
+    private static String formatFrame(Frame frame) {
+        String distance =
+                frame.unit() == Frame.Unit.ROWS ? Long.toString(frame.preceding()) : formatDuration(frame.preceding());
+        return frame.unit() + " " + (frame.preceding() == Frame.UNBOUNDED ? "UNBOUNDED" : distance) + " PRECEDING";
+    }
+
+    private static String formatWindow(Window window) {
+        return window.kind() + "(" + formatDuration(window.sizeNanos())
+                + (window.kind() == Window.Kind.TUMBLE ? "" : " every " + formatDuration(window.slideNanos()))
+                + (window.offsetNanos() == 0 ? "" : " offset " + formatDuration(window.offsetNanos())) + ")";
+    }
+
+    private static String formatDuration(long nanos) {
+        return Duration.ofNanos(nanos).toString().substring("PT".length()).toLowerCase(Locale.ROOT);
+    }
+}

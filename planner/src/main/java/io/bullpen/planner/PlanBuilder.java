@@ -1,0 +1,110 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.Exchange;
+import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Merges the segments of all queries into one operator tree. */
+final class PlanBuilder {
+    /** Adds the segments that create exchanges and fine panes before those that can reuse them. */
+    private static final Comparator<Segment> PROVIDERS_FIRST = Comparator.comparingInt(PlanBuilder::getFlexibility)
+            .thenComparingInt(segment -> segment.input().pipeline().joins().size())
+            .thenComparingInt(segment -> (segment instanceof Segment.Over ? 1 : -1)
+                    * segment.input().keys().size());
+
+    private final WindowPlanner windowPlanner = new WindowPlanner();
+    private final Map<String, SharedOver> oversByStateId = new HashMap<>();
+
+    /** The segments of a query that remain to be added after {@code node}. */
+    private record Remainder(PlanNode node, List<Segment> segments) {}
+
+    private record SharedOver(PlanNode node, Map<String, StartedCall> callsByName) {}
+
+    private PlanBuilder() {}
+
+    static PhysicalPlan buildPlan(StreamTable table, List<StandingQuery> queries) {
+        PlanNode scan = PlanNode.createScan(table);
+        PlanBuilder builder = new PlanBuilder();
+        List<Remainder> remainders = queries.stream()
+                .sorted(Comparator.comparingInt(StandingQuery::id))
+                .map(query -> new Remainder(scan, QueryNormalizer.normalizeQuery(query)))
+                .toList();
+        while (!remainders.isEmpty()) {
+            remainders = builder.addNextSegments(remainders);
+        }
+        List<PhysicalNode> nodes = new ArrayList<>();
+        scan.collectNodes(null, nodes);
+        return new PhysicalPlan(List.copyOf(nodes));
+    }
+
+    private List<Remainder> addNextSegments(List<Remainder> remainders) {
+        List<Remainder> sorted = new ArrayList<>(remainders);
+        sorted.sort(Comparator.comparing(remainder -> remainder.segments.getFirst(), PROVIDERS_FIRST));
+        List<Remainder> next = new ArrayList<>();
+        for (Remainder remainder : sorted) {
+            List<Segment> segments = remainder.segments;
+            PlanNode node = addSegment(remainder.node, segments.getFirst());
+            if (segments.size() > 1) {
+                next.add(new Remainder(node, segments.subList(1, segments.size())));
+            }
+        }
+        return next;
+    }
+
+    private PlanNode addSegment(PlanNode source, Segment segment) {
+        Segment.Input input = segment.input();
+        return switch (segment) {
+            case Segment.Over over -> addOver(source, over);
+            case Segment.Aggregate aggregate -> windowPlanner.addAggregate(source, aggregate);
+            case Segment.Rank rank -> addRank(source, rank);
+            case Segment.Result result ->
+                source.addPipeline(input.pipeline())
+                        .enforceProperties(input.placement(), input.order())
+                        .addOperator(result.output());
+        };
+    }
+
+    private PlanNode addOver(PlanNode source, Segment.Over segment) {
+        SharedOver over = oversByStateId.computeIfAbsent(segment.stateId(), _ -> createOver(source, segment));
+        segment.calls()
+                .forEach(call -> over.callsByName.put(call.call().aggregate().name(), call));
+        return over.node;
+    }
+
+    private static SharedOver createOver(PlanNode source, Segment.Over segment) {
+        Segment.Input input = segment.input();
+        PlanNode rows = source.addRoutedPipeline(input.pipeline(), input);
+        Map<String, StartedCall> calls = new TreeMap<>();
+        PlanNode node = rows.addChild(
+                segment.stateId(),
+                () -> new PhysicalOperator.Over(input.keys(), List.copyOf(calls.values()), input.placement()),
+                new StreamProperties(input.placement(), input.order()));
+        return new SharedOver(node, calls);
+    }
+
+    /** Numbering needs the rows of a key to be adjacent, which only a merge by exactly that key provides. */
+    private static PlanNode addRank(PlanNode source, Segment.Rank segment) {
+        Segment.Input input = segment.input();
+        boolean grouped = input.placement().equals(source.getProvided().routing());
+        return source.addPipeline(input.pipeline())
+                .addExchange(new Exchange(grouped ? null : input.placement(), input.order()))
+                .addOperator(new PhysicalOperator.RowNumber(input.keys(), segment.rank()));
+    }
+
+    private static int getFlexibility(Segment segment) {
+        if (segment.input().order() != null) {
+            return 0;
+        }
+        return segment instanceof Segment.Aggregate aggregate && aggregate.twoPhase() ? 2 : 1;
+    }
+}

@@ -1,0 +1,112 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Describes the path of one query through a shared plan, from its output down to the scan. */
+final class PlanExplainer {
+    private final StandingQuery query;
+    private final OperatorFormatter formatter;
+    private final Map<String, Integer> queryCountsByNodeId = new HashMap<>();
+
+    /** The query's nodes, from its output to the scan. */
+    private final List<PhysicalNode> path = new ArrayList<>();
+
+    PlanExplainer(PhysicalPlan plan, StandingQuery query) {
+        this.query = query;
+        formatter = new OperatorFormatter(query);
+        for (PhysicalNode node : plan.nodes().reversed()) {
+            if (node.operator() instanceof PhysicalOperator.Output output) {
+                queryCountsByNodeId.put(node.id(), 1);
+                if (output.query().id() == query.id()) {
+                    path.add(node);
+                }
+            } else if (!path.isEmpty() && node.id().equals(path.getLast().inputId())) {
+                path.add(node);
+            }
+            if (node.inputId() != null) {
+                queryCountsByNodeId.merge(node.inputId(), countQueries(node), Integer::sum);
+            }
+        }
+    }
+
+    String formatPlan() {
+        Deque<String> headings = new ArrayDeque<>();
+        path.reversed().forEach(node -> headings.push(formatter.formatOperator(node.operator())));
+        StringBuilder text = new StringBuilder()
+                .append("Strategy: " + Planner.formatStrategy(query.strategy()) + " (" + describeStrategy() + ")\n")
+                .append("Result partitions: " + query.partitionCount() + "\n");
+        for (int index = 0; index < path.size(); index++) {
+            int queryCount = countQueries(path.get(index));
+            String indent = "  ".repeat(index);
+            text.append(
+                    indent + headings.pop() + (queryCount > 1 ? " (shared by " + queryCount + " queries)\n" : "\n"));
+            findNote(index).ifPresent(note -> text.append(indent + "  | " + note + "\n"));
+        }
+        return text.toString();
+    }
+
+    private String describeStrategy() {
+        return switch (query.strategy()) {
+            case KEY -> "the rows of a key meet in one task";
+            case TWO_PHASE -> "rows are aggregated where they already are, and at most partial aggregates move";
+            case TIME -> "rows are routed by event-time slice";
+            case SINGLE -> "filtered rows meet in one task";
+        };
+    }
+
+    private Optional<String> findNote(int index) {
+        return switch (path.get(index).operator()) {
+            case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(index));
+            case PhysicalOperator.Exchange exchange ->
+                Optional.of("reason: the input has " + describeDistribution(index + 1)
+                        + (exchange.routing() == null ? " and lacks only the order, so no row changes task" : ""));
+            case PhysicalOperator.PaneAggregate pane ->
+                Optional.of(
+                        pane.combining() ? "reason: rolls up the finer panes of another query" : "requires: nothing");
+            case PhysicalOperator.Over over -> describeRequirement(index, over.keys(), ", event order");
+            case PhysicalOperator.WindowMerge merge ->
+                describeRequirement(index, new GroupKeys(merge.keys()).listColumns(), "");
+            case PhysicalOperator.RowNumber rowNumber -> describeRequirement(index, rowNumber.keys(), ", rank order");
+            case PhysicalOperator.Output output -> describeRequirement(index, output.keys(), ", result order");
+            case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
+                Optional.empty();
+        };
+    }
+
+    private Optional<String> describeRequirement(int index, List<Expression> keys, String order) {
+        String grouping = keys.isEmpty() ? "one task" : "grouping by " + formatter.formatExpressions(keys);
+        return Optional.of("requires: " + grouping + order + "; satisfied by " + describeDistribution(index + 1));
+    }
+
+    /** Describes the last routing that the output of the node at {@code index} has passed. */
+    private String describeDistribution(int index) {
+        for (PhysicalNode node : path.subList(index, path.size())) {
+            Routing routing = switch (node.operator()) {
+                case PhysicalOperator.Exchange exchange -> exchange.routing();
+                case PhysicalOperator.Scan scan ->
+                    StreamProperties.ofSource(scan.table()).routing();
+                default -> null;
+            };
+            if (routing != null) {
+                return "partitioning " + formatter.formatRouting(routing);
+            }
+        }
+        return "arbitrary partitioning";
+    }
+
+    private int countQueries(PhysicalNode node) {
+        return queryCountsByNodeId.getOrDefault(node.id(), 0);
+    }
+}

@@ -1,0 +1,131 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.Exchange;
+import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A node of the plan under construction. Adding an operator that a node already feeds returns the existing child. */
+final class PlanNode {
+    private static final String SCAN_ID = "scan";
+
+    private final String id;
+
+    /** Evaluated when the tree is complete, because each query may add calls to a shared operator. */
+    private final Supplier<PhysicalOperator> operator;
+
+    private final StreamProperties provided;
+    private final Map<String, PlanNode> children = new LinkedHashMap<>();
+    private final List<PlanNode> exchanges = new ArrayList<>();
+
+    private PlanNode(String id, Supplier<PhysicalOperator> operator, StreamProperties provided) {
+        this.id = id;
+        this.operator = operator;
+        this.provided = provided;
+    }
+
+    static PlanNode createScan(StreamTable table) {
+        return new PlanNode(SCAN_ID, () -> new PhysicalOperator.Scan(table), StreamProperties.ofSource(table));
+    }
+
+    String getId() {
+        return id;
+    }
+
+    StreamProperties getProvided() {
+        return provided;
+    }
+
+    /** Returns the children that are exchanges. */
+    List<PlanNode> getExchanges() {
+        return exchanges;
+    }
+
+    boolean hasChild(PhysicalOperator stateless) {
+        return children.containsKey(deriveChildId(stateless));
+    }
+
+    PlanNode addChild(String childId, Supplier<PhysicalOperator> childOperator, StreamProperties childProvided) {
+        return children.computeIfAbsent(childId, _ -> new PlanNode(childId, childOperator, childProvided));
+    }
+
+    /** Adds a stateless operator that preserves distribution and order. */
+    PlanNode addOperator(PhysicalOperator stateless) {
+        return addChild(deriveChildId(stateless), () -> stateless, provided);
+    }
+
+    PlanNode addPipeline(RowPipeline pipeline) {
+        PlanNode node = this;
+        for (PhysicalOperator stateless : pipeline.listOperators()) {
+            node = node.addOperator(stateless);
+        }
+        return node;
+    }
+
+    PlanNode addExchange(Exchange exchange) {
+        PlanNode child = addChild(deriveChildId(exchange), () -> exchange, provided.deriveAfterExchange(exchange));
+        if (!exchanges.contains(child)) {
+            exchanges.add(child);
+        }
+        return child;
+    }
+
+    /** Returns this node if it provides the given properties, and otherwise an exchange that does. */
+    PlanNode enforceProperties(Routing routing, @Nullable MergeOrder order) {
+        return provided.findMismatch(routing, order).map(this::addExchange).orElse(this);
+    }
+
+    /**
+     * Adds {@code pipeline} and establishes the given properties. Source rows are exchanged before the pipeline where
+     * possible, so that one exchange serves all filters.
+     */
+    PlanNode addRoutedPipeline(RowPipeline pipeline, Segment.Input required) {
+        boolean exchangeFirst = id.equals(SCAN_ID)
+                && !(required.placement() instanceof Routing.ToSingle)
+                && pipeline.canEvaluateOnInput(required.keys());
+        return exchangeFirst
+                ? reuseExchange(required).addPipeline(pipeline)
+                : addPipeline(pipeline).reuseExchange(required);
+    }
+
+    /** Appends this subtree in preorder. */
+    void collectNodes(@Nullable String inputId, List<PhysicalNode> nodes) {
+        PhysicalOperator built = operator.get();
+        String currentInputId = inputId;
+        Collection<PlanNode> consumers = children.values();
+        // A filter that is the only consumer of an exchange shares nothing by following it.
+        if (built instanceof Exchange && consumers.size() == 1) {
+            PlanNode consumer = consumers.iterator().next();
+            if (consumer.operator.get() instanceof PhysicalOperator.Filter filter) {
+                nodes.add(new PhysicalNode(consumer.id, inputId, filter));
+                currentInputId = consumer.id;
+                consumers = consumer.children.values();
+            }
+        }
+        nodes.add(new PhysicalNode(id, currentInputId, built));
+        consumers.forEach(consumer -> consumer.collectNodes(id, nodes));
+    }
+
+    /** An existing exchange is free, and the filters after it can be shared. */
+    private PlanNode reuseExchange(Segment.Input required) {
+        return exchanges.stream()
+                .filter(exchange -> exchange.provided
+                        .findMismatch(required.placement(), required.order())
+                        .isEmpty())
+                .findFirst()
+                .orElseGet(() -> enforceProperties(required.placement(), required.order()));
+    }
+
+    private String deriveChildId(PhysicalOperator stateless) {
+        return Digest.createName("node", id, stateless);
+    }
+}

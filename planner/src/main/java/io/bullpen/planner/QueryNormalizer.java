@@ -1,0 +1,273 @@
+package io.bullpen.planner;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.LookupJoin;
+import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
+import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites one query into canonical {@link Segment}s, in which equal work has equal names in every query. */
+final class QueryNormalizer {
+    private final StandingQuery query;
+    private final List<Segment> segments = new ArrayList<>();
+    private final Set<ColumnReference> fallibleColumns = new HashSet<>();
+    private final Set<LookupJoin> appliedJoins = new HashSet<>();
+    private ColumnBindings bindings = new ColumnBindings();
+
+    /** The operators since the last segment. */
+    private RowPipeline pipeline = RowPipeline.EMPTY;
+
+    /** Names the rows that enter {@code pipeline}. */
+    private String inputName;
+
+    /** Names the source of the rows' event times: the stream or the last window. A join's result depends on it. */
+    private String scope;
+
+    private StreamProperties provided;
+
+    /** Orders window results with equal times. It is empty for source rows, which have a sequence. */
+    private List<SortKey> eventTieBreakers = List.of();
+
+    private List<Expression> resultKeys = List.of();
+
+    private QueryNormalizer(StandingQuery query) {
+        this.query = query;
+        StreamTable table = query.plan().findStream();
+        inputName = table.name();
+        scope = table.name();
+        provided = StreamProperties.ofSource(table);
+    }
+
+    /** Returns the segments from the scan to the output. */
+    static List<Segment> normalizeQuery(StandingQuery query) {
+        QueryNormalizer normalizer = new QueryNormalizer(query);
+        query.plan().listNodes().forEach(normalizer::addNode);
+        normalizer.addResult();
+        return List.copyOf(normalizer.segments);
+    }
+
+    static List<Expression> listArguments(List<AggregateCall> calls) {
+        return calls.stream()
+                .flatMap(call -> Stream.ofNullable(call.argument()))
+                .toList();
+    }
+
+    private void addNode(LogicalNode node) {
+        switch (node) {
+            case LogicalNode.Scan _ -> {}
+            case LogicalNode.Project project -> bindings = bindings.projectColumns(project.columns());
+            case LogicalNode.Filter filter -> addFilter(bindings.resolveExpression(filter.predicate()));
+            case LogicalNode.LookupJoin join -> addJoin(join);
+            case LogicalNode.Over over -> addOver(over);
+            case LogicalNode.WindowAggregate aggregate -> addAggregate(aggregate);
+            case LogicalNode.WindowTopN topN -> addTopN(topN);
+        }
+    }
+
+    private void addFilter(Expression predicate) {
+        pipeline = Expressions.canFail(predicate, fallibleColumns)
+                ? pipeline.addFallibleOperator(new PhysicalOperator.Filter(predicate))
+                : pipeline.addInfallibleFilter(predicate);
+    }
+
+    private void addComparison(ScalarFunction function, ColumnReference column, Literal bound) {
+        addFilter(new Call(function, List.of(column, bound), SqlType.BOOLEAN));
+    }
+
+    private void addErrorFilter(List<Expression> keys, List<Expression> arguments) {
+        List<Expression> fallible = Stream.concat(keys.stream(), arguments.stream())
+                .filter(expression -> Expressions.canFail(expression, fallibleColumns))
+                .toList();
+        if (!fallible.isEmpty()) {
+            pipeline = pipeline.addFallibleOperator(new PhysicalOperator.ErrorFilter(Digest.sortCanonically(fallible)));
+        }
+    }
+
+    private void addJoin(LogicalNode.LookupJoin logical) {
+        ReferenceTable table = logical.table();
+        List<Expression> keys = bindings.resolveExpressions(logical.keys());
+        List<String> names = table.columns().stream()
+                .map(column -> Digest.createName("lookup", scope, table.name(), keys, logical.outer(), column.name()))
+                .toList();
+        LookupJoin join = new LookupJoin(table, keys, names, logical.outer());
+        if (appliedJoins.add(join)) {
+            addErrorFilter(keys, List.of());
+            pipeline = pipeline.addJoin(join);
+        }
+        List<ColumnReference> columns = RowPipeline.listColumns(join);
+        for (int i = 0; i < columns.size(); i++) {
+            bindings.bindColumn(logical.columnNames().get(i), columns.get(i));
+        }
+    }
+
+    private void addOver(LogicalNode.Over over) {
+        List<OverCall> calls = over.calls().stream()
+                .map(call -> new OverCall(bindings.resolveCall(call.aggregate()), call.frame(), call.alpha()))
+                .toList();
+        Segment.Input input = finishInput(
+                over.keys(),
+                listArguments(calls.stream().map(OverCall::aggregate).toList()),
+                eventTieBreakers);
+        inputName = Digest.createName("over", inputName);
+        List<StartedCall> startedCalls = new ArrayList<>();
+        for (OverCall call : calls) {
+            AggregateCall named =
+                    bindCall(call.aggregate(), Digest.createName("frame", inputName, call, query.startNanos()));
+            startedCalls.add(new StartedCall(new OverCall(named, call.frame(), call.alpha()), query.startNanos()));
+        }
+        segments.add(new Segment.Over(input, inputName, startedCalls));
+    }
+
+    private void addAggregate(LogicalNode.WindowAggregate aggregate) {
+        List<AggregateCall> calls =
+                aggregate.calls().stream().map(bindings::resolveCall).toList();
+        // Window results get the sequence that FIRST_VALUE and LAST_VALUE compare only from an ordered exchange.
+        boolean needsOrder = !eventTieBreakers.isEmpty() && calls.stream().anyMatch(QueryNormalizer::dependsOnOrder);
+        boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : !needsOrder;
+        Segment.Input input = finishInput(
+                new GroupKeys(aggregate.keys()).listExpressions(),
+                listArguments(calls),
+                needsOrder ? eventTieBreakers : null);
+        inputName = Digest.createName("window", inputName, aggregate.window());
+        GroupKeys keys = GroupKeys.of(input.keys(), scope);
+        bindGroupKeys(aggregate.keys(), keys);
+        var bounds = new Segment.WindowBounds(
+                bindColumn(aggregate.windowStart(), "window_start"), bindColumn(aggregate.windowEnd(), "window_end"));
+        List<AggregateCall> namedCalls = new ArrayList<>();
+        calls.forEach(call -> namedCalls.add(bindCall(call, Digest.createName("aggregate", scope, call))));
+        segments.add(new Segment.Aggregate(input, inputName, aggregate.window(), keys, bounds, namedCalls, twoPhase));
+        scope = inputName;
+        if (query.startNanos() != Long.MIN_VALUE) {
+            addComparison(
+                    ScalarFunction.GREATER_OR_EQUAL,
+                    bounds.start(),
+                    Literal.of(query.startNanos(), PhysicalOperator.TIME.type()));
+        }
+    }
+
+    /** Rewrites everything that outlives an aggregation in terms of its key columns. */
+    private void bindGroupKeys(List<NamedExpression> logicalKeys, GroupKeys keys) {
+        Map<Expression, Expression> columns = keys.mapToColumns();
+        pipeline = pipeline.substituteExpressions(columns);
+        resultKeys = Expressions.substituteAll(resultKeys, columns);
+        provided = provided.deriveAfterAggregation(keys);
+        eventTieBreakers =
+                resultKeys.stream().map(key -> new SortKey(key, false, true)).toList();
+        bindings = new ColumnBindings();
+        for (int i = 0; i < logicalKeys.size(); i++) {
+            bindings.bindColumn(logicalKeys.get(i).name(), resultKeys.get(i));
+        }
+    }
+
+    private void addTopN(LogicalNode.WindowTopN topN) {
+        List<SortKey> order = new ArrayList<>();
+        for (SortKey key : topN.order()) {
+            order.add(new SortKey(bindings.resolveExpression(key.expression()), key.descending(), key.nullsFirst()));
+        }
+        List<Expression> arguments = order.stream().map(SortKey::expression).toList();
+        order.addAll(eventTieBreakers);
+        Segment.Input input = finishInput(topN.keys(), arguments, order);
+        inputName = Digest.createName("rank", inputName, order);
+        ColumnReference rank = bindColumn(topN.rank(), "row_number");
+        segments.add(new Segment.Rank(input, rank));
+        addComparison(ScalarFunction.LESS_OR_EQUAL, rank, Literal.of(topN.limit(), SqlType.BIGINT));
+    }
+
+    private void addResult() {
+        List<Expression> columns = bindings.resolveExpressions(query.plan().root().columns().stream()
+                .<Expression>map(NamedExpression::toReference)
+                .toList());
+        // The last keyed operator defines the result key and leaves each key's rows in result order.
+        Segment.Input input = segments.isEmpty()
+                ? finishInput(List.of(), List.of(), eventTieBreakers)
+                : new Segment.Input(pipeline, resultKeys, Objects.requireNonNull(provided.routing()), null);
+        segments.add(new Segment.Result(input, new PhysicalOperator.Output(query, resultKeys, columns)));
+    }
+
+    /**
+     * Ends {@code pipeline} at a keyed operator. Predicates on its keys move to the next pipeline, so that queries
+     * which differ only in them share the operator.
+     *
+     * @param tieBreakers null if the operator requires no order
+     */
+    private Segment.Input finishInput(
+            List<Expression> logicalKeys, List<Expression> arguments, @Nullable List<SortKey> tieBreakers) {
+        List<Expression> resolvedKeys = bindings.resolveExpressions(logicalKeys);
+        resultKeys = replaceConstantKeys(resolvedKeys);
+        addErrorFilter(resolvedKeys, arguments);
+        List<Expression> keys = Digest.sortCanonically(
+                resultKeys.stream().filter(key -> !(key instanceof Literal)).toList());
+        // The purpose of SINGLE is a selective query, so it filters before it moves rows.
+        RowPipeline.Split split = query.strategy() == Strategy.SINGLE
+                ? new RowPipeline.Split(pipeline, RowPipeline.EMPTY)
+                : pipeline.splitKeyPredicates(keys);
+        String rowsName = Digest.createName("rows", inputName, split.before().listOperators());
+        Routing placement = choosePlacement(keys, rowsName);
+        inputName = Digest.createName("input", rowsName, keys, placement);
+        pipeline = split.after();
+        provided = new StreamProperties(placement, null);
+        return new Segment.Input(
+                split.before(), keys, placement, tieBreakers == null ? null : new MergeOrder(keys, tieBreakers));
+    }
+
+    /** If equalities fix every key, the query selects one key of a shareable operator, so the keys stay. */
+    private List<Expression> replaceConstantKeys(List<Expression> keys) {
+        Map<Expression, Expression> constants = pipeline.findConstants();
+        List<Expression> replaced =
+                keys.stream().map(key -> constants.getOrDefault(key, key)).toList();
+        return replaced.stream().allMatch(Literal.class::isInstance) ? keys : replaced;
+    }
+
+    private Routing choosePlacement(List<Expression> keys, String rowsName) {
+        boolean forcedSingle = query.strategy() == Strategy.SINGLE && segments.isEmpty();
+        return provided.findGrouping(forcedSingle ? List.of() : keys)
+                .orElseGet(() -> forcedSingle || keys.isEmpty()
+                        ? new Routing.ToSingle(Digest.chooseKeyGroup(rowsName))
+                        : new Routing.ByHash(keys));
+    }
+
+    private ColumnReference bindColumn(ColumnReference logical, String label) {
+        ColumnReference physical = new ColumnReference(Digest.createName(label, inputName), logical.type());
+        bindings.bindColumn(logical.name(), physical);
+        return physical;
+    }
+
+    private AggregateCall bindCall(AggregateCall call, String physicalName) {
+        AggregateCall named = new AggregateCall(physicalName, call.function(), call.argument(), call.type());
+        bindings.bindColumn(call.name(), named.toReference());
+        switch (call.function()) {
+            case SUM, AVG, VAR_POP, VAR_SAMP, EMA -> fallibleColumns.add(named.toReference());
+            case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE, LAG -> {}
+        }
+        return named;
+    }
+
+    private static boolean dependsOnOrder(AggregateCall call) {
+        return call.function() == AggregateFunction.FIRST_VALUE || call.function() == AggregateFunction.LAST_VALUE;
+    }
+}

@@ -1,0 +1,57 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
+import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
+import io.bullpen.plan.physical.Routing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A part of one query: stateless operators, then an operator that has requirements on its input. */
+sealed interface Segment {
+    Input input();
+
+    /**
+     * The rows that an operator consumes, and its requirements on them.
+     *
+     * @param keys rows with equal keys must meet in one task
+     * @param placement the routing that decides which task that is
+     * @param order null if the operator accepts any order
+     */
+    record Input(
+            RowPipeline pipeline,
+            List<Expression> keys,
+            Routing placement,
+            @Nullable MergeOrder order) {}
+
+    /** Ends in an OVER operator with the state {@code stateId}. */
+    record Over(Input input, String stateId, List<StartedCall> calls) implements Segment {}
+
+    /**
+     * Ends in a window aggregation with the state {@code stateId}.
+     *
+     * @param twoPhase true if rows may be aggregated in any task, so that only partial aggregates need the placement
+     */
+    record Aggregate(
+            Input input,
+            String stateId,
+            Window window,
+            GroupKeys keys,
+            WindowBounds bounds,
+            List<AggregateCall> calls,
+            boolean twoPhase)
+            implements Segment {}
+
+    /** The columns that hold the bounds of a window. */
+    record WindowBounds(ColumnReference start, ColumnReference end) {}
+
+    /** Ends in the numbering of window results. */
+    record Rank(Input input, ColumnReference rank) implements Segment {}
+
+    /** Ends in the query's output. */
+    record Result(Input input, PhysicalOperator.Output output) implements Segment {}
+}

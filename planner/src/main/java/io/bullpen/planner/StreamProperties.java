@@ -1,0 +1,72 @@
+package io.bullpen.planner;
+
+import io.bullpen.data.Column;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.physical.PhysicalOperator.Exchange;
+import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The distribution and order of rows, as an operator provides or requires them.
+ *
+ * @param routing null if a row may be in any task
+ * @param order null if the rows may be in any order
+ */
+record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
+    static StreamProperties ofSource(StreamTable table) {
+        SourcePartitioning partitioning = table.partitioning();
+        if (partitioning == null) {
+            return new StreamProperties(null, null);
+        }
+        Column column = table.columns().get(partitioning.columnIndex());
+        return new StreamProperties(
+                new Routing.BySourcePartition(new ColumnReference(column.name(), column.type()), partitioning), null);
+    }
+
+    /** Returns the routing if it already brings rows with equal {@code keys} to one task. */
+    Optional<Routing> findGrouping(Collection<Expression> keys) {
+        return Optional.ofNullable(routing).filter(provided -> keys.containsAll(provided.keys()));
+    }
+
+    /** Returns the exchange that establishes what these properties lack, if they lack anything. */
+    Optional<Exchange> findMismatch(Routing requiredRouting, @Nullable MergeOrder requiredOrder) {
+        if (!requiredRouting.equals(routing)) {
+            return Optional.of(new Exchange(requiredRouting, requiredOrder));
+        }
+        return requiredOrder == null || satisfiesOrder(requiredOrder)
+                ? Optional.empty()
+                : Optional.of(new Exchange(null, requiredOrder));
+    }
+
+    StreamProperties deriveAfterExchange(Exchange exchange) {
+        return new StreamProperties(exchange.routing() == null ? routing : exchange.routing(), exchange.order());
+    }
+
+    StreamProperties deriveAfterAggregation(GroupKeys keys) {
+        return new StreamProperties(
+                findGrouping(keys.listExpressions()).map(keys::translateRouting).orElse(null), null);
+    }
+
+    /** The order within a key is also the order within each of its subdivisions. */
+    private boolean satisfiesOrder(MergeOrder required) {
+        return order != null
+                && required.keys().containsAll(order.keys())
+                && listEffectiveTieBreakers(required, required.keys())
+                        .equals(listEffectiveTieBreakers(order, required.keys()));
+    }
+
+    /** A tie breaker that is among {@code keys} is constant within a key. */
+    private static List<SortKey> listEffectiveTieBreakers(MergeOrder order, List<Expression> keys) {
+        return order.tieBreakers().stream()
+                .filter(key -> !RowPipeline.isDetermined(key.expression(), keys))
+                .toList();
+    }
+}

@@ -1,0 +1,152 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans window aggregations. The longest form is below, and an aggregation gets only the operators that it needs.
+ *
+ * <pre>
+ * rows --> pane by fine keys --> joins and filters on those keys --> pane by its own keys --> exchange --> merge
+ * </pre>
+ */
+final class WindowPlanner {
+    private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
+    private final Map<String, SharedPane> panesById = new HashMap<>();
+
+    /** The panes from which other aggregations may be derived, by their keys and then by the rows that they cover. */
+    private final Map<GroupKeys, Map<Rows, SharedPane>> reusablePanes = new LinkedHashMap<>();
+
+    private record Rows(String sourceId, RowPipeline pipeline) {}
+
+    /** A node whose rows are partial aggregates of {@code pane}. */
+    private record Partials(PlanNode node, SharedPane pane) {}
+
+    private record SharedMerge(PlanNode node, SharedPane pane, Map<String, AggregateCall> callsByName) {}
+
+    /** A pane by {@code keys} that covers the rows of an aggregation once {@code remaining} is applied to its output. */
+    private record PaneMatch(SharedPane pane, GroupKeys keys, RowPipeline remaining) {
+        Partials addRemainingOperators() {
+            return new Partials(pane.getNode().addPipeline(remaining.substituteExpressions(keys.mapToColumns())), pane);
+        }
+
+        boolean determinesKeys(List<Expression> coarseKeys) {
+            List<Expression> known = new ArrayList<>(keys.listExpressions());
+            remaining.joins().forEach(join -> known.addAll(RowPipeline.listColumns(join)));
+            return coarseKeys.stream().allMatch(key -> RowPipeline.isDetermined(key, known));
+        }
+    }
+
+    /** Adds {@code segment} after {@code source}, and returns the node that emits its windows. */
+    PlanNode addAggregate(PlanNode source, Segment.Aggregate segment) {
+        SharedMerge merge = mergesByStateId.computeIfAbsent(
+                segment.stateId(), _ -> createMerge(addPartials(source, segment), segment));
+        segment.calls().forEach(call -> merge.callsByName.put(call.name(), call));
+        merge.pane.addConsumer(segment.window(), segment.calls());
+        return merge.node;
+    }
+
+    private static SharedMerge createMerge(Partials partials, Segment.Aggregate segment) {
+        GroupKeys keys = segment.keys();
+        Routing placement = keys.translateRouting(segment.input().placement());
+        Map<String, AggregateCall> calls = new TreeMap<>();
+        Supplier<PhysicalOperator> operator = () -> new PhysicalOperator.WindowMerge(
+                segment.window(),
+                keys.computeFrom(keys).keys(),
+                segment.bounds().start(),
+                segment.bounds().end(),
+                List.copyOf(calls.values()),
+                placement);
+        // A key has one result per window end, so its results are in event order without tie breakers.
+        var provided = new StreamProperties(placement, new PhysicalOperator.MergeOrder(keys.listColumns(), List.of()));
+        PlanNode node =
+                partials.node.enforceProperties(placement, null).addChild(segment.stateId(), operator, provided);
+        return new SharedMerge(node, partials.pane, calls);
+    }
+
+    private Partials addPartials(PlanNode source, Segment.Aggregate segment) {
+        Optional<PaneMatch> existing = segment.twoPhase() ? findClosestPane(source, segment) : Optional.empty();
+        PaneMatch match = existing.orElseGet(() -> aggregateRows(source, segment));
+        Partials partials = match.addRemainingOperators();
+        if (match.keys.equals(segment.keys())) {
+            return partials;
+        }
+        SharedPane pane = addPane(partials.node, segment.keys().computeFrom(match.keys), match.pane);
+        offerPane(pane, segment.keys(), new Rows(source.getId(), segment.input().pipeline()));
+        return new Partials(pane.getNode(), pane);
+    }
+
+    private Optional<PaneMatch> findClosestPane(PlanNode source, Segment.Aggregate segment) {
+        List<PaneMatch> matches = new ArrayList<>();
+        reusablePanes.forEach((keys, panes) -> {
+            RowPipeline.Split split = splitPipeline(segment, keys);
+            SharedPane pane = panes.get(new Rows(source.getId(), split.before()));
+            if (pane != null) {
+                matches.add(new PaneMatch(pane, keys, split.after()));
+            }
+        });
+        return matches.stream()
+                .filter(match -> match.determinesKeys(segment.input().keys()))
+                .min(Comparator.comparing((PaneMatch match) -> !match.keys.equals(segment.keys()))
+                        .thenComparingInt(match -> match.remaining.joins().size())
+                        .thenComparingInt(match -> match.keys.keys().size()));
+    }
+
+    private PaneMatch aggregateRows(PlanNode source, Segment.Aggregate segment) {
+        Segment.Input input = segment.input();
+        if (!segment.twoPhase() && input.placement() instanceof Routing.ToSingle) {
+            PlanNode rows = source.addRoutedPipeline(input.pipeline(), input);
+            return new PaneMatch(addPane(rows, segment.keys(), null), segment.keys(), RowPipeline.EMPTY);
+        }
+        RowPipeline.Split split = splitPipeline(segment, segment.keys());
+        PlanNode rows = segment.twoPhase()
+                ? chooseLocation(source, split.before(), input.placement()).addPipeline(split.before())
+                : source.addRoutedPipeline(split.before(), input);
+        SharedPane pane = addPane(rows, segment.keys(), null);
+        offerPane(pane, segment.keys(), new Rows(source.getId(), split.before()));
+        return new PaneMatch(pane, segment.keys(), split.after());
+    }
+
+    /**
+     * Returns {@code source} or one of its existing exchanges: preferably one after which the partial aggregates need
+     * not move, and otherwise one after which the first operator of {@code pipeline} already runs.
+     */
+    private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Routing placement) {
+        List<PhysicalOperator> operators = pipeline.listOperators();
+        Stream<PlanNode> placed = source.getExchanges().stream()
+                .filter(exchange -> !placement.keys().isEmpty()
+                        && placement.equals(exchange.getProvided().routing()));
+        Stream<PlanNode> filtered = source.getExchanges().stream()
+                .filter(exchange -> !operators.isEmpty() && exchange.hasChild(operators.getFirst()));
+        return Stream.concat(placed, filtered).findFirst().orElse(source);
+    }
+
+    private static RowPipeline.Split splitPipeline(Segment.Aggregate segment, GroupKeys paneKeys) {
+        return segment.input()
+                .pipeline()
+                .splitAtPane(paneKeys.listExpressions(), QueryNormalizer.listArguments(segment.calls()));
+    }
+
+    private SharedPane addPane(PlanNode input, GroupKeys keys, @Nullable SharedPane finerPane) {
+        return panesById.computeIfAbsent(
+                Digest.createName("pane", input.getId(), keys.listColumns()),
+                id -> new SharedPane(id, input, keys, finerPane));
+    }
+
+    private void offerPane(SharedPane pane, GroupKeys keys, Rows rows) {
+        reusablePanes.computeIfAbsent(keys, _ -> new HashMap<>()).putIfAbsent(rows, pane);
+    }
+}

@@ -1,0 +1,12 @@
+/**
+ * Derives one shared physical plan from the logical plans of all queries on a stream.
+ *
+ * <pre>
+ * LogicalPlan --QueryNormalizer--> Segments --PlanBuilder, WindowPlanner--> PlanNode tree --> PhysicalPlan
+ *               (one query)                    (all queries)
+ * </pre>
+ *
+ * <p>Everything that names or places state is decided by the first step, which sees one query. The second step decides
+ * only what has no state at a cut: exchanges, filters, joins and panes. So queries come and go without moving state.
+ */
+package io.bullpen.planner;
