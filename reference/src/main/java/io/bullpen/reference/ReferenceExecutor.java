@@ -8,6 +8,7 @@ import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.QueryTree;
+import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.execution.RowOutput;
 import java.util.ArrayList;
@@ -82,9 +83,10 @@ public record ReferenceExecutor(
     /** Runs the query over {@code rows}, which may be in any order. */
     public Result executeRows(List<EventRow> rows) {
         Result result = new Result(new ArrayList<>(), new LinkedHashMap<>(), new ArrayList<>());
-        QueryTree tree = new QueryTree(references, Parallelism.CALLING_THREAD);
-        tree.addQuery(plan, startNanos, QueryEntry.NO_END, output -> collectOutput(output, result));
-        tree.processRows(rows.stream().sorted(EventRow.EVENT_ORDER).toList(), watermarkNanos);
+        ReferenceQuery query = new ReferenceQuery(plan, startNanos, QueryEntry.NO_END, null);
+        QueryTree tree = new QueryTree(List.of(query), references, Parallelism.CALLING_THREAD);
+        List<EventRow> orderedRows = rows.stream().sorted(EventRow.EVENT_ORDER).toList();
+        collectOutput(tree.processRows(orderedRows, watermarkNanos).getFirst(), result);
         return result;
     }
 

@@ -1,6 +1,8 @@
 package io.bullpen.reference.execution;
 
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 
@@ -18,6 +20,12 @@ public enum Parallelism {
                     .map(item -> ForkJoinTask.adapt(() -> action.accept(item)))
                     .toList());
         }
+    }
+
+    public <T> List<T> sortItems(List<T> items, Comparator<T> order) {
+        return (this == CALLING_THREAD ? items.stream() : items.parallelStream())
+                .sorted(order)
+                .toList();
     }
 
     public int getThreadCount() {

@@ -2,59 +2,90 @@ package io.bullpen.reference.execution;
 
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.plan.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs queries over one stream. A query is a path from the root to a leaf. Queries have a node in common only if their
+ * Runs queries over one stream. A query is a path from a scan to a leaf. Queries have a node in common only if their
  * start times, their end times and their plans up to that node are equal.
  */
 public final class QueryTree {
-    private final RowOperators operators;
     private final Parallelism parallelism;
     private final Map<Object, Node> scans = new LinkedHashMap<>();
+    private List<ReferenceQuery> queries;
 
-    private record Node(RowOperator operator, long endNanos, Consumer<RowOutput> listener, Map<Object, Node> children) {
-        Node(RowOperator operator, long endNanos, Consumer<RowOutput> listener) {
-            this(operator, endNanos, listener, new LinkedHashMap<>());
-        }
-    }
+    /** An operator and the index of the first query that uses it. A leaf has only that query. */
+    private record Node(RowOperator operator, int queryIndex, Map<Object, Node> children) {}
 
     private record NodeIdentity(LogicalNode node, long startNanos, long endNanos) {}
 
-    public QueryTree(Map<String, ReferenceEntry> references, Parallelism parallelism) {
-        this.operators = new RowOperators(references);
+    public QueryTree(List<ReferenceQuery> queries, Map<String, ReferenceEntry> references, Parallelism parallelism) {
+        this.queries = queries;
         this.parallelism = parallelism;
-    }
-
-    /** Adds a query that sees the rows from {@code startNanos}, and whose watermark stops at {@code endNanos}. */
-    public void addQuery(LogicalPlan plan, long startNanos, long endNanos, Consumer<RowOutput> listener) {
-        Map<Object, Node> level = scans;
-        for (LogicalNode node : plan.listNodes()) {
-            level = level.computeIfAbsent(
-                            new NodeIdentity(node, startNanos, endNanos),
-                            _ -> new Node(operators.createOperator(node, startNanos), endNanos, _ -> {}))
-                    .children();
+        RowOperators operators = new RowOperators(references);
+        for (int index = 0; index < queries.size(); index++) {
+            addQuery(index, operators);
         }
-        level.put(new Object(), new Node(RowOperators.createResultCheck(), endNanos, listener));
     }
 
-    /** Takes all remaining rows below {@code watermarkNanos} in event order, and calls each query's listener once. */
-    public void processRows(List<EventRow> rows, long watermarkNanos) {
-        runNodes(scans.values(), new RowOutput(rows, List.of()), watermarkNanos);
+    /** Takes all remaining rows below {@code watermarkNanos} in event order, and returns each query's new output. */
+    public List<RowOutput> processRows(List<EventRow> rows, long watermarkNanos) {
+        RowOutput[] outputs = new RowOutput[queries.size()];
+        runNodes(scans.values(), new RowOutput(rows, List.of()), watermarkNanos, outputs);
+        return List.of(outputs);
     }
 
-    private void runNodes(Collection<Node> nodes, RowOutput input, long watermarkNanos) {
+    /** Discards all but the first {@code queryCount} queries, and their state. */
+    public void retainQueries(int queryCount) {
+        queries = queries.subList(0, queryCount);
+        pruneNodes(scans.values());
+    }
+
+    private void addQuery(int index, RowOperators operators) {
+        ReferenceQuery query = queries.get(index);
+        Predicate<List<@Nullable Object>> keyFilter = query.keyFilter();
+        List<KeyedNode> keyedNodes = KeyedNode.listNodes(query.plan());
+        Map<Object, Node> level = scans;
+        for (LogicalNode node : query.plan().listNodes()) {
+            if (keyFilter != null
+                    && !keyedNodes.isEmpty()
+                    && keyedNodes.getLast().node().equals(node)) {
+                level = addNode(level, index, index, () -> keyedNodes.getLast().createKeyFilter(keyFilter));
+            }
+            NodeIdentity identity = new NodeIdentity(node, query.startNanos(), query.endNanos());
+            level = addNode(level, identity, index, () -> operators.createOperator(node, query.startNanos()));
+        }
+        addNode(level, index, index, RowOperators::createResultCheck);
+    }
+
+    /** Adds a node to {@code level} unless one has {@code identity}, and returns its children. */
+    private static Map<Object, Node> addNode(
+            Map<Object, Node> level, Object identity, int queryIndex, Supplier<RowOperator> operator) {
+        return level.computeIfAbsent(identity, _ -> new Node(operator.get(), queryIndex, new LinkedHashMap<>()))
+                .children();
+    }
+
+    private void pruneNodes(Collection<Node> nodes) {
+        nodes.removeIf(node -> node.queryIndex() >= queries.size());
+        nodes.forEach(node -> pruneNodes(node.children().values()));
+    }
+
+    private void runNodes(Collection<Node> nodes, RowOutput input, long watermarkNanos, RowOutput[] outputs) {
         parallelism.forEach(nodes, node -> {
             RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>(input.removedRows()));
-            node.operator().processRows(input.rows(), Math.min(watermarkNanos, node.endNanos()), output);
-            node.listener().accept(output);
-            runNodes(node.children().values(), output, watermarkNanos);
+            long endNanos = queries.get(node.queryIndex()).endNanos();
+            node.operator().processRows(input.rows(), Math.min(watermarkNanos, endNanos), output);
+            if (node.children().isEmpty()) {
+                outputs[node.queryIndex()] = output;
+            } else {
+                runNodes(node.children().values(), output, watermarkNanos, outputs);
+            }
         });
     }
 }

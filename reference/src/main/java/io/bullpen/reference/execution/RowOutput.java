@@ -1,15 +1,10 @@
 package io.bullpen.reference.execution;
 
 import io.bullpen.data.EvaluationError;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The rows that became final in one interval of event time, and the rows that errors removed in it. */
 public record RowOutput(List<EventRow> rows, List<RemovedRow> removedRows) {
-    RowOutput() {
-        this(new ArrayList<>(), new ArrayList<>());
-    }
-
     void addRow(EventRow row) {
         rows.add(row);
     }

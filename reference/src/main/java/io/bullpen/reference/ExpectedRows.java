@@ -1,0 +1,58 @@
+package io.bullpen.reference;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.execution.Parallelism;
+import io.bullpen.reference.execution.QueryTree;
+import io.bullpen.reference.execution.ReferenceQuery;
+import io.bullpen.reference.source.OrderedScan;
+import io.bullpen.reference.source.SourceSnapshot;
+import io.bullpen.reference.store.LogRecordStore;
+import io.bullpen.reference.store.RecordStore;
+import io.bullpen.reference.verification.QueryVersions;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The reference run of one query over the stored input. */
+public final class ExpectedRows {
+    private ExpectedRows() {}
+
+    /** Passes each final row of the newest query called {@code queryName} to {@code printer}, as JSON and in event order. */
+    public static void printRows(LogService log, Namespace namespace, String queryName, Consumer<String> printer) {
+        try (LogRecordStore store = new LogRecordStore(log)) {
+            printRows(store, () -> store.readCatalog(namespace), queryName, printer);
+        }
+    }
+
+    static void printRows(
+            RecordStore store, Supplier<Catalog> catalogReader, String queryName, Consumer<String> printer) {
+        StreamTable table =
+                findQuery(catalogReader.get(), queryName).query().plan().findStream();
+        List<OffsetRange> ranges = store.listOffsets(table.topic());
+        Catalog catalog = catalogReader.get();
+        QueryEntry entry = findQuery(catalog, queryName);
+        QueryTree tree = new QueryTree(
+                List.of(ReferenceQuery.of(entry, null)), catalog.references(), Parallelism.CALLING_THREAD);
+        OrderedScan scan = new OrderedScan(
+                store, SourceSnapshot.of(catalog, table.name(), ranges), rows -> rows, Parallelism.ALL_CORES);
+        for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+            for (EventRow row : tree.processRows(batch.rows(), batch.watermarkNanos())
+                    .getFirst()
+                    .rows()) {
+                printer.accept(
+                        RowFormats.formatJson(row.values(), entry.query().plan().columns()));
+            }
+        }
+    }
+
+    private static QueryEntry findQuery(Catalog catalog, String name) {
+        return QueryVersions.findByName(catalog, name).getNewest();
+    }
+}

@@ -1,0 +1,54 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.data.Column;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code node} that processes the rows of {@code input} separately for each value of {@code keys}. */
+public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> keys) {
+    /** Returns the keyed nodes of {@code plan}. The last one defines the result key. */
+    public static List<KeyedNode> listNodes(LogicalPlan plan) {
+        List<KeyedNode> keyedNodes = new ArrayList<>();
+        for (LogicalNode node : plan.listNodes()) {
+            switch (node) {
+                case LogicalNode.Over over -> keyedNodes.add(new KeyedNode(node, over.input(), over.keys()));
+                case LogicalNode.WindowAggregate aggregate ->
+                    keyedNodes.add(
+                            new KeyedNode(node, aggregate.input(), RowOperators.listExpressions(aggregate.keys())));
+                case LogicalNode.WindowTopN topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
+                default -> {}
+            }
+        }
+        return keyedNodes;
+    }
+
+    /** Returns a plan whose columns are the keys of each input row. */
+    LogicalPlan buildKeyPlan() {
+        List<NamedExpression> columns = IntStream.range(0, keys.size())
+                .mapToObj(index -> new NamedExpression("key" + index, keys.get(index)))
+                .toList();
+        return new LogicalPlan(
+                new LogicalNode.Project(input, columns),
+                columns.stream()
+                        .map(column ->
+                                new Column(column.name(), column.expression().type(), true))
+                        .toList());
+    }
+
+    /** Creates an operator that keeps the input rows whose key satisfies {@code keyFilter}. */
+    RowOperator createKeyFilter(Predicate<List<@Nullable Object>> keyFilter) {
+        KeyedInput keyedInput =
+                new KeyedInput(RowOperators.createInterpreter(input).bindExpressions(keys), List.of());
+        return (rows, _, output) -> keyedInput.evaluateRows(rows, output).stream()
+                .map(KeyedInput.Entry::row)
+                .filter(row -> keyFilter.test(row.key()))
+                .forEach(output::addRow);
+    }
+}

@@ -1,0 +1,126 @@
+package io.bullpen.reference.source;
+
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.expression.TimeValues;
+import io.bullpen.reference.source.RecordOutcome.Reason;
+import io.bullpen.reference.store.CommittedRecord;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.zip.CRC32;
+import org.apache.commons.codec.digest.MurmurHash2;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the records of one source partition, in offset order, and maintains its watermark. */
+public final class PartitionClassifier {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final int KAFKA_MURMUR2_SEED = 0x9747b28c;
+
+    private final StreamTable table;
+    private final int partition;
+    private final Queue<SourcePoint> advances = new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
+    private long watermarkNanos = Long.MIN_VALUE;
+
+    /** {@code advances} may include those of other partitions. */
+    public PartitionClassifier(StreamTable table, int partition, List<SourcePoint> advances) {
+        this.table = table;
+        this.partition = partition;
+        advances.stream().filter(point -> point.partition() == partition).forEach(this.advances::add);
+    }
+
+    public long getWatermarkNanos() {
+        return watermarkNanos;
+    }
+
+    /** Applies the recorded advances that precede the record at {@code offset}. */
+    public void applyAdvances(long offset) {
+        while (!advances.isEmpty() && advances.element().offset() <= offset) {
+            watermarkNanos = Math.max(watermarkNanos, advances.remove().watermarkNanos());
+        }
+    }
+
+    public RecordOutcome classifyRecord(CommittedRecord record) {
+        applyAdvances(record.offset());
+        if (record.value() == null) {
+            return classifyHeartbeat(record);
+        }
+        try {
+            return classifyRow(record, RowFormats.decodeRow(record.value(), table));
+        } catch (IOException _) {
+            return excludeRecord(record, Reason.INVALID_RECORD);
+        }
+    }
+
+    private RecordOutcome classifyHeartbeat(CommittedRecord record) {
+        byte[] header = record.heartbeat();
+        Long timeNanos = header == null ? null : TimeValues.parseTimestamp(new String(header, StandardCharsets.UTF_8));
+        if (timeNanos == null) {
+            return excludeRecord(record, Reason.INVALID_RECORD);
+        }
+        if (isInFuture(timeNanos, record)) {
+            return excludeRecord(record, Reason.FUTURE_TIMESTAMP);
+        }
+        raiseWatermark(timeNanos, record);
+        return new RecordOutcome.Heartbeat();
+    }
+
+    private RecordOutcome classifyRow(CommittedRecord record, @Nullable Object[] values) {
+        if (!(values[table.timeColumnIndex()] instanceof Long timeNanos)) {
+            return excludeRecord(record, Reason.INVALID_RECORD);
+        }
+        SourcePartitioning partitioning = table.partitioning();
+        if (partitioning != null && !belongsToPartition(values[partitioning.columnIndex()], partitioning)) {
+            return excludeRecord(record, Reason.WRONG_PARTITION);
+        }
+        if (isInFuture(timeNanos, record)) {
+            return excludeRecord(record, Reason.FUTURE_TIMESTAMP);
+        }
+        if (timeNanos < watermarkNanos) {
+            return excludeRecord(record, Reason.LATE);
+        }
+        raiseWatermark(Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(), record);
+        return new RecordOutcome.Accepted(EventRow.ofSource(timeNanos, partition, record.offset(), values));
+    }
+
+    private boolean isInFuture(long timeNanos, CommittedRecord record) {
+        Long skewNanos = table.maxFutureSkewNanos();
+        return skewNanos != null
+                && TimeValues.toInstant(timeNanos)
+                        .isAfter(Instant.ofEpochMilli(record.timestampMillis()).plusNanos(skewNanos));
+    }
+
+    private void raiseWatermark(long proposedNanos, CommittedRecord record) {
+        Instant cap = Instant.ofEpochMilli(record.timestampMillis()).plusNanos(NANOS_PER_MILLI - table.latenessNanos());
+        boolean capped = table.maxFutureSkewNanos() != null && cap.isBefore(TimeValues.toInstant(proposedNanos));
+        watermarkNanos =
+                Math.max(watermarkNanos, capped ? Instant.EPOCH.until(cap).toNanos() : proposedNanos);
+    }
+
+    private boolean belongsToPartition(@Nullable Object value, SourcePartitioning partitioning) {
+        if (value == null) {
+            return false;
+        }
+        byte[] bytes = value.toString().getBytes(StandardCharsets.UTF_8);
+        long hash = switch (partitioning.partitioner()) {
+            case MURMUR2 -> MurmurHash2.hash32(bytes, bytes.length, KAFKA_MURMUR2_SEED) & Integer.MAX_VALUE;
+            case CRC32 -> {
+                CRC32 checksum = new CRC32();
+                checksum.update(bytes);
+                yield checksum.getValue();
+            }
+        };
+        return hash % partitioning.partitionCount() == partition;
+    }
+
+    private RecordOutcome excludeRecord(CommittedRecord record, Reason reason) {
+        return new RecordOutcome.Excluded(reason, partition, record, watermarkNanos);
+    }
+}

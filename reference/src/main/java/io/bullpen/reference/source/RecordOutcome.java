@@ -1,0 +1,29 @@
+package io.bullpen.reference.source;
+
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.store.CommittedRecord;
+
+/** What becomes of one source record. */
+public sealed interface RecordOutcome {
+    /** The record is a row of the stream. */
+    record Accepted(EventRow row) implements RecordOutcome {}
+
+    /** The record can only raise the watermark. */
+    record Heartbeat() implements RecordOutcome {}
+
+    /**
+     * The record goes to a side output.
+     *
+     * @param watermarkNanos the partition watermark before the record, or {@code Long.MIN_VALUE} if there was none
+     */
+    record Excluded(Reason reason, int partition, CommittedRecord record, long watermarkNanos)
+            implements RecordOutcome {}
+
+    /** Why a record is late or rejected. */
+    enum Reason {
+        INVALID_RECORD,
+        WRONG_PARTITION,
+        FUTURE_TIMESTAMP,
+        LATE
+    }
+}

@@ -1,0 +1,65 @@
+package io.bullpen.reference.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The stored input of one stream, up to some moment.
+ *
+ * @param ranges the offsets to read in each partition
+ * @param advances the watermarks that do not follow from the records in {@code ranges}
+ */
+public record SourceSnapshot(StreamTable table, List<OffsetRange> ranges, List<SourcePoint> advances) {
+    /** Describes stream {@code name}. {@code storedRanges} must have been listed before {@code catalog} was read. */
+    public static SourceSnapshot of(Catalog catalog, String name, List<OffsetRange> storedRanges) {
+        StreamEntry stream = catalog.getStream(name);
+        if (storedRanges.size() < stream.partitionCount()) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "topic \"%s\" has %d partitions, but table \"%s\" reads %d"
+                            .formatted(stream.table().topic(), storedRanges.size(), name, stream.partitionCount()));
+        }
+        List<OffsetRange> ranges = new ArrayList<>(storedRanges.subList(0, stream.partitionCount()));
+        List<SourcePoint> advances = new ArrayList<>(stream.advances());
+        for (int partition = 0; partition < ranges.size(); partition++) {
+            OffsetRange stored = ranges.get(partition);
+            if (stored.start() > 0) {
+                SourcePoint start = findStartPoint(catalog, stream.table(), partition, stored.start());
+                ranges.set(partition, new OffsetRange(start.offset(), stored.end()));
+                advances.add(start);
+            }
+        }
+        return new SourceSnapshot(stream.table(), ranges, advances);
+    }
+
+    /** Returns the lowest point at which a dataflow began to read {@code partition} of {@code table}. */
+    public static Optional<SourcePoint> findFirstPoint(Catalog catalog, String table, int partition) {
+        return catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.table().equals(table))
+                .map(dataflow -> dataflow.startPoints().stream()
+                        .filter(point -> point.partition() == partition)
+                        .findFirst()
+                        .orElse(new SourcePoint(partition, 0, Long.MIN_VALUE)))
+                .min(Comparator.comparingLong(SourcePoint::offset));
+    }
+
+    /** Without the first records of a partition, its watermark is known only from a recorded point onward. */
+    private static SourcePoint findStartPoint(Catalog catalog, StreamTable table, int partition, long firstOffset) {
+        return findFirstPoint(catalog, table.name(), partition)
+                .filter(point -> point.offset() >= firstOffset)
+                .orElseThrow(() -> new QueryException(
+                        SqlState.DATA_CORRUPTED,
+                        "retention has removed the records of %s below offset %d, so the reference cannot repeat the queries; raise the topic's retention"
+                                .formatted(new LogPartition(table.topic(), partition), firstOffset)));
+    }
+}

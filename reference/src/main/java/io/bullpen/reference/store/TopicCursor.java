@@ -1,0 +1,55 @@
+package io.bullpen.reference.store;
+
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** A read position in each partition of a topic. */
+public final class TopicCursor {
+    private static final int FETCH_BYTES = 128 << 10;
+
+    private final RecordStore store;
+    private final String topic;
+    private final long[] nextOffsets;
+
+    /** Starts each partition at the start of its range in {@code ranges}. */
+    public TopicCursor(RecordStore store, String topic, List<OffsetRange> ranges) {
+        this.store = store;
+        this.topic = topic;
+        nextOffsets = ranges.stream().mapToLong(OffsetRange::start).toArray();
+    }
+
+    public List<Integer> listPartitions(IntPredicate filter) {
+        return IntStream.range(0, nextOffsets.length).filter(filter).boxed().toList();
+    }
+
+    /** Returns the partitions that are not read to the end of their range in {@code ranges}. */
+    public List<Integer> listUnfinishedPartitions(List<OffsetRange> ranges) {
+        return listPartitions(index ->
+                index < ranges.size() && nextOffsets[index] < ranges.get(index).end());
+    }
+
+    /**
+     * Passes the next records of each of {@code partitions} to {@code visitor}, and returns true if any position
+     * advanced. Calls may be concurrent if their partitions differ.
+     */
+    public boolean fetchRecords(
+            List<Integer> partitions, int maxWaitMillis, BiConsumer<Integer, List<CommittedRecord>> visitor) {
+        List<PartitionFetch> requests = partitions.stream()
+                .map(index -> new PartitionFetch(new LogPartition(topic, index), null, nextOffsets[index], FETCH_BYTES))
+                .toList();
+        List<RecordStore.Page> pages = requests.isEmpty() ? List.of() : store.fetchPages(requests, maxWaitMillis);
+        boolean advanced = false;
+        for (int index = 0; index < pages.size(); index++) {
+            int partition = partitions.get(index);
+            advanced |= pages.get(index).nextOffset() > nextOffsets[partition];
+            nextOffsets[partition] = pages.get(index).nextOffset();
+            visitor.accept(partition, pages.get(index).records());
+        }
+        return advanced;
+    }
+}

@@ -1,0 +1,2 @@
+/** Blocking reads of committed records, from a log or from memory. */
+package io.bullpen.reference.store;

@@ -1,0 +1,62 @@
+package io.bullpen.reference.verification;
+
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.execution.ReferenceQuery;
+import io.bullpen.reference.execution.RowOutput;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the result topic of one query with the reference's rows. */
+final class QueryComparison {
+    private final QueryVersions query;
+    private final TopicComparison topic;
+    private final @Nullable KeySample keySample;
+
+    QueryComparison(VerificationContext context, QueryVersions query) {
+        this.query = query;
+        StandingQuery newest = query.getNewest().query();
+        topic = TopicComparison.ofResults(
+                context,
+                query.getTopic(),
+                value -> RowFormats.describeRow(value, newest.plan().columns(), newest.format()));
+        VerificationOptions.Sample sample = context.options().sample();
+        keySample = sample != null && context.options().samplesKeys() ? new KeySample(sample, query.getName()) : null;
+        if (keySample != null) {
+            topic.retainKeys(keySample);
+        }
+    }
+
+    QueryVersions getQuery() {
+        return query;
+    }
+
+    TopicComparison getTopic() {
+        return topic;
+    }
+
+    /** Returns what the reference must run for each version of the query. */
+    Stream<ReferenceQuery> streamReferenceQueries() {
+        return query.entries().stream().map(entry -> {
+            var keyFormatter = RowFormats.createKeyFormatter(entry.query().plan());
+            return ReferenceQuery.of(entry, keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)));
+        });
+    }
+
+    /** Compares the next rows, which {@code outputById} supplies for each version of the query. */
+    void compareRows(IntFunction<RowOutput> outputById) {
+        for (QueryEntry entry : query.entries()) {
+            StandingQuery version = entry.query();
+            var keyFormatter = RowFormats.createKeyFormatter(version.plan());
+            for (EventRow row : outputById.apply(version.id()).rows()) {
+                topic.expectRow(
+                        keyFormatter.apply(row.key()),
+                        RowFormats.encodeRow(row.values(), version.plan().columns(), version.format()));
+            }
+        }
+        topic.readAhead();
+    }
+}

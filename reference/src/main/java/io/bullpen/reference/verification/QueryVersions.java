@@ -1,0 +1,55 @@
+package io.bullpen.reference.verification;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The queries that have written one result topic, oldest first. Each replaced its predecessor. */
+public record QueryVersions(List<QueryEntry> entries) {
+    /** Returns one element per query name. A query that was dropped before its name was reused has lost its topic. */
+    static List<QueryVersions> listAll(Catalog catalog) {
+        Map<String, List<QueryEntry>> entriesByName = new LinkedHashMap<>();
+        for (QueryEntry entry : catalog.queries().values()) {
+            List<QueryEntry> entries =
+                    entriesByName.computeIfAbsent(entry.query().name(), _ -> new ArrayList<>());
+            entries.removeIf(older -> !older.topic().equals(entry.topic()));
+            entries.add(entry);
+        }
+        return entriesByName.values().stream().map(QueryVersions::new).toList();
+    }
+
+    public static QueryVersions findByName(Catalog catalog, String name) {
+        return listAll(catalog).stream()
+                .filter(query -> query.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new QueryException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "query \"%s\" does not exist; SHOW QUERIES lists the names".formatted(name)));
+    }
+
+    public QueryEntry getNewest() {
+        return entries.getLast();
+    }
+
+    String getName() {
+        return getNewest().query().name();
+    }
+
+    String getTopic() {
+        return getNewest().topic();
+    }
+
+    StreamTable findStream() {
+        return getNewest().query().plan().findStream();
+    }
+
+    boolean isDropped() {
+        return getNewest().endNanos() != QueryEntry.NO_END;
+    }
+}

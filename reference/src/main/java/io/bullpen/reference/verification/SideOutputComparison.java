@@ -1,0 +1,59 @@
+package io.bullpen.reference.verification;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.reference.source.RecordOutcome;
+import io.bullpen.reference.source.SourceSnapshot;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Compares the late and rejected outputs of one stream with the reference's classification. */
+final class SideOutputComparison {
+    private final TopicComparison late;
+    private final TopicComparison rejected;
+    /** By source partition, the offset from which the side outputs must be complete. No query need read below it. */
+    private final long[] firstRequiredOffsets;
+
+    SideOutputComparison(VerificationContext context, String table) {
+        late = TopicComparison.ofSideOutput(
+                context, context.namespace().getLatePartition(table), SideRecords::normalizeExcluded);
+        rejected = TopicComparison.ofSideOutput(
+                context, context.namespace().getRejectedPartition(table), SideRecords::normalizeExcluded);
+        Catalog catalog = context.catalog();
+        OptionalLong startNanos = catalog.queries().values().stream()
+                .filter(entry -> entry.endNanos() == QueryEntry.NO_END
+                        && entry.query().plan().findStream().name().equals(table))
+                .mapToLong(entry -> entry.query().startNanos())
+                .min();
+        firstRequiredOffsets = new long[catalog.getStream(table).partitionCount()];
+        if (startNanos.isEmpty()) {
+            Arrays.fill(firstRequiredOffsets, Long.MAX_VALUE);
+        } else if (startNanos.getAsLong() > Long.MIN_VALUE) {
+            Arrays.setAll(
+                    firstRequiredOffsets,
+                    partition -> SourceSnapshot.findFirstPoint(catalog, table, partition)
+                            .map(SourcePoint::offset)
+                            .orElse(0L));
+        }
+    }
+
+    TopicComparison getLate() {
+        return late;
+    }
+
+    TopicComparison getRejected() {
+        return rejected;
+    }
+
+    void compareRecords(List<RecordOutcome.Excluded> records) {
+        for (RecordOutcome.Excluded excluded : records) {
+            TopicComparison topic = excluded.reason() == RecordOutcome.Reason.LATE ? late : rejected;
+            boolean required = excluded.record().offset() >= firstRequiredOffsets[excluded.partition()];
+            topic.expectSideRecord(SideRecords.formatExcluded(excluded), required);
+        }
+        late.readAhead();
+        rejected.readAhead();
+    }
+}

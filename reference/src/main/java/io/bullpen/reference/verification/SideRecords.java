@@ -1,0 +1,89 @@
+package io.bullpen.reference.verification;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.execution.RemovedRow;
+import io.bullpen.reference.expression.TimeValues;
+import io.bullpen.reference.source.RecordOutcome;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The canonical JSON text of late, rejected and error records: their defined fields, in a fixed order. */
+final class SideRecords {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final List<String> EXCLUDED_FIELDS =
+            List.of("partition", "offset", "reason", "watermark", "key", "value");
+    private static final List<String> ERROR_FIELDS =
+            List.of("query_id", "query", "reason", "event_time", "partition", "offset");
+
+    private SideRecords() {}
+
+    static String formatExcluded(RecordOutcome.Excluded excluded) {
+        long watermarkNanos = excluded.watermarkNanos();
+        return MAPPER.createObjectNode()
+                .put("partition", excluded.partition())
+                .put("offset", excluded.record().offset())
+                .put("reason", excluded.reason().name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                .put(
+                        "watermark",
+                        watermarkNanos == Long.MIN_VALUE
+                                ? null
+                                : TimeValues.toInstant(watermarkNanos).toString())
+                .put("key", excluded.record().key())
+                .put("value", excluded.record().value())
+                .toString();
+    }
+
+    static String formatError(StandingQuery query, RemovedRow removed) {
+        EventRow row = removed.row();
+        return MAPPER.createObjectNode()
+                .put("query_id", query.id())
+                .put("query", query.name())
+                .put("reason", removed.error().getReason())
+                .put("event_time", TimeValues.toInstant(row.timeNanos()).toString())
+                .put("partition", row.isWindowResult() ? null : row.partition())
+                .put("offset", row.isWindowResult() ? null : row.offset())
+                .toString();
+    }
+
+    static String normalizeExcluded(byte[] json) {
+        return normalizeRecord(json, EXCLUDED_FIELDS);
+    }
+
+    static String normalizeError(byte[] json) {
+        return normalizeRecord(json, ERROR_FIELDS);
+    }
+
+    /** Returns a filter for canonical error records that omits those of queries other than {@code queryIds}. */
+    static Predicate<@Nullable String> createErrorFilter(Set<Integer> queryIds) {
+        return text -> {
+            JsonNode queryId = parseJson(String.valueOf(text).getBytes(StandardCharsets.UTF_8))
+                    .path("query_id");
+            return !queryId.isInt() || queryIds.contains(queryId.intValue());
+        };
+    }
+
+    private static String normalizeRecord(byte[] json, List<String> fields) {
+        JsonNode record = parseJson(json);
+        ObjectNode normalized = MAPPER.createObjectNode();
+        fields.stream().filter(record::has).forEach(field -> normalized.set(field, record.get(field)));
+        return (normalized.isEmpty() ? record : normalized).toString();
+    }
+
+    /** Returns malformed JSON as a string node, which equals no expected record. */
+    private static JsonNode parseJson(byte[] json) {
+        try {
+            return MAPPER.readTree(json);
+        } catch (IOException _) {
+            return MAPPER.getNodeFactory().textNode(new String(json, StandardCharsets.UTF_8));
+        }
+    }
+}

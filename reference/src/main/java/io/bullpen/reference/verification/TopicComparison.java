@@ -1,0 +1,168 @@
+package io.bullpen.reference.verification;
+
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.reference.store.CommittedRecord;
+import io.bullpen.reference.store.TopicCursor;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one output topic with its expected records while they are computed. A partition is roughly in event order,
+ * so reading it only when its earlier records are matched keeps few records in memory.
+ */
+final class TopicComparison {
+    /** The unmatched records that each side may accumulate before the other side has to catch up. */
+    private static final int MAX_UNMATCHED_COUNT = 2048;
+
+    private static final int FETCH_WAIT_MILLIS = 200;
+    private static final byte[] NO_VALUE = {};
+
+    private final VerificationContext context;
+    private final String topic;
+    private final TopicCursor cursor;
+    private final SequenceMatcher matcher;
+    /** Null for a result topic. */
+    private final @Nullable Function<byte[], String> normalizer;
+
+    private final Map<@Nullable String, Integer> partitionsByKey = new HashMap<>();
+    private Predicate<@Nullable String> keyFilter = _ -> true;
+
+    private TopicComparison(
+            VerificationContext context,
+            String topic,
+            Function<byte[], String> valueFormatter,
+            @Nullable Function<byte[], String> normalizer) {
+        this.context = context;
+        this.topic = topic;
+        this.normalizer = normalizer;
+        cursor = new TopicCursor(context.store(), topic, context.getRanges(topic));
+        matcher = new SequenceMatcher(context.getRanges(topic).size(), valueFormatter);
+    }
+
+    /** Compares the sequence of values of each record key. */
+    static TopicComparison ofResults(
+            VerificationContext context, String topic, Function<byte[], String> valueFormatter) {
+        return new TopicComparison(context, topic, valueFormatter, null);
+    }
+
+    /** Compares records in any order, by using the text that {@code normalizer} returns for each value as its key. */
+    static TopicComparison ofSideOutput(
+            VerificationContext context, LogPartition partition, Function<byte[], String> normalizer) {
+        return new TopicComparison(context, partition.topic(), normalizer, normalizer);
+    }
+
+    String getTopic() {
+        return topic;
+    }
+
+    long getMatchedCount() {
+        return matcher.getMatchedCount();
+    }
+
+    int getKeyCount() {
+        return partitionsByKey.size();
+    }
+
+    Optional<String> findDifference() {
+        return Optional.ofNullable(matcher.getDifference()).map(difference -> "in " + topic + ", " + difference);
+    }
+
+    void retainKeys(Predicate<@Nullable String> newKeyFilter) {
+        keyFilter = newKeyFilter;
+        matcher.retainKeys(newKeyFilter);
+    }
+
+    void expectRow(@Nullable String key, byte[] value) {
+        matcher.addExpected(key, value, context.options().complete());
+    }
+
+    void expectSideRecord(String canonicalText, boolean required) {
+        matcher.addExpected(
+                canonicalText, NO_VALUE, required && context.options().complete());
+    }
+
+    /** Reads until most expected records are matched. */
+    void readAhead() {
+        awaitRecords(MAX_UNMATCHED_COUNT);
+    }
+
+    /** Reads until all expected records are matched. */
+    void awaitAllRecords() {
+        awaitRecords(0);
+    }
+
+    /** Checks that every record within {@code ranges} is expected. No further record may be expected after this call. */
+    void checkRemainder(List<OffsetRange> ranges) {
+        long progressNanos = System.nanoTime();
+        matcher.reportUnexpected(ranges);
+        while (matcher.getDifference() == null
+                && !cursor.listUnfinishedPartitions(ranges).isEmpty()) {
+            if (cursor.fetchRecords(cursor.listUnfinishedPartitions(ranges), FETCH_WAIT_MILLIS, this::addRecords)) {
+                progressNanos = System.nanoTime();
+                matcher.reportUnexpected(ranges);
+            } else if (context.hasTimedOut(progressNanos)) {
+                // The rest is behind an open transaction, so no consumer sees it.
+                return;
+            }
+        }
+    }
+
+    private void awaitRecords(int maxMissingCount) {
+        long progressNanos = System.nanoTime();
+        while (matcher.getMissingCount() > maxMissingCount && matcher.getDifference() == null) {
+            long matchedCount = matcher.getMatchedCount();
+            boolean withinSnapshot =
+                    !cursor.listUnfinishedPartitions(context.getRanges(topic)).isEmpty();
+            List<Integer> drained =
+                    cursor.listPartitions(index -> matcher.getUnmatchedCount(index) < MAX_UNMATCHED_COUNT);
+            boolean advanced = cursor.fetchRecords(drained, 0, this::addRecords)
+                    || cursor.fetchRecords(cursor.listPartitions(_ -> true), FETCH_WAIT_MILLIS, this::addRecords);
+            // A live topic always advances, so beyond the snapshot only a match counts as progress.
+            if (matcher.getMatchedCount() > matchedCount || (advanced && withinSnapshot)) {
+                progressNanos = System.nanoTime();
+            } else if (context.hasTimedOut(progressNanos)) {
+                matcher.reportMissing();
+            }
+        }
+    }
+
+    private void addRecords(int partition, List<CommittedRecord> records) {
+        for (CommittedRecord record : records) {
+            byte[] value = Objects.requireNonNullElse(record.value(), NO_VALUE);
+            if (normalizer == null) {
+                addRow(
+                        record.key() == null ? null : new String(record.key(), StandardCharsets.UTF_8),
+                        value,
+                        partition,
+                        record.offset());
+            } else {
+                addSideRecord(normalizer.apply(value), partition, record.offset());
+            }
+        }
+    }
+
+    private void addRow(@Nullable String key, byte[] value, int partition, long offset) {
+        if (keyFilter.test(key)) {
+            Integer firstPartition = partitionsByKey.putIfAbsent(key, partition);
+            if (firstPartition != null && firstPartition != partition) {
+                matcher.reportDifference(
+                        key, "the rows are in two partitions, %d and %d".formatted(firstPartition, partition));
+            }
+            matcher.addCommitted(key, value, partition, offset);
+        }
+    }
+
+    private void addSideRecord(String canonicalText, int partition, long offset) {
+        if (keyFilter.test(canonicalText)) {
+            matcher.addCommitted(canonicalText, NO_VALUE, partition, offset);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.bullpen.reference.verification;
+
+import io.bullpen.reference.execution.Parallelism;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to compare, and how.
+ *
+ * @param timeout how long to wait while an output lacks expected records and gains none of them
+ * @param queryNames the queries to compare, or empty for all
+ * @param sample null to compare every row of every query
+ * @param complete false if the output may be any prefix of the expected one, as during a failure
+ */
+public record VerificationOptions(
+        Duration timeout, List<String> queryNames, @Nullable Sample sample, boolean complete, Parallelism parallelism) {
+    /** For a store that does not change: no wait and no other thread. */
+    public static final VerificationOptions IN_MEMORY =
+            new VerificationOptions(Duration.ZERO, List.of(), null, true, Parallelism.CALLING_THREAD);
+
+    /**
+     * A random choice of {@code queryCount} queries. In each, it has {@code keyFraction} of the result keys and the first
+     * key that is read, so that a query with few keys is not skipped. Error records are compared only if all keys are.
+     */
+    public record Sample(int queryCount, double keyFraction, long seed) {
+        public Sample {
+            if (queryCount < 1 || !(keyFraction > 0 && keyFraction <= 1)) {
+                throw new IllegalArgumentException(
+                        "a sample needs at least 1 query and a key fraction in (0, 1], not %d and %s"
+                                .formatted(queryCount, keyFraction));
+            }
+        }
+    }
+
+    public static VerificationOptions of(Duration timeout) {
+        return new VerificationOptions(timeout, List.of(), null, true, Parallelism.ALL_CORES);
+    }
+
+    public VerificationOptions withQueries(Collection<String> names) {
+        return new VerificationOptions(timeout, names.stream().distinct().toList(), sample, complete, parallelism);
+    }
+
+    public VerificationOptions withSample(int queryCount, double keyFraction, long seed) {
+        return new VerificationOptions(
+                timeout, queryNames, new Sample(queryCount, keyFraction, seed), complete, parallelism);
+    }
+
+    public VerificationOptions withIncompleteOutput() {
+        return new VerificationOptions(timeout, queryNames, sample, false, parallelism);
+    }
+
+    boolean samplesKeys() {
+        return sample != null && sample.keyFraction() < 1;
+    }
+}

@@ -1,0 +1,173 @@
+package io.bullpen.reference.verification;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.execution.InputSelection;
+import io.bullpen.reference.execution.Parallelism;
+import io.bullpen.reference.execution.QueryTree;
+import io.bullpen.reference.execution.ReferenceQuery;
+import io.bullpen.reference.execution.RemovedRow;
+import io.bullpen.reference.execution.RowOutput;
+import io.bullpen.reference.source.OrderedScan;
+import io.bullpen.reference.source.SourceSnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over a stream that compares as many of its queries as fit in memory. */
+final class VerificationPass {
+    private final VerificationContext context;
+    private final Parallelism parallelism;
+    private final StreamTable table;
+    private final List<QueryComparison> queries = new ArrayList<>();
+    private final QueryTree tree;
+    private final OrderedScan scan;
+    private final @Nullable SideOutputComparison sideOutputs;
+    private final @Nullable TopicComparison errors;
+    private final Map<Integer, Long> errorCountsById = new HashMap<>();
+
+    /** {@code sideOutputs} is null if an earlier pass has compared them. */
+    VerificationPass(
+            VerificationContext context, List<QueryVersions> candidates, @Nullable SideOutputComparison sideOutputs) {
+        this.context = context;
+        this.sideOutputs = sideOutputs;
+        parallelism = context.options().parallelism();
+        table = candidates.getFirst().findStream();
+        candidates.forEach(query -> queries.add(new QueryComparison(context, query)));
+        Catalog catalog = context.catalog();
+        List<ReferenceQuery> referenceQueries = queries.stream()
+                .flatMap(QueryComparison::streamReferenceQueries)
+                .toList();
+        tree = new QueryTree(referenceQueries, catalog.references(), parallelism);
+        scan = new OrderedScan(
+                context.store(),
+                SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic())),
+                InputSelection.createSelector(referenceQueries, catalog.references()),
+                parallelism);
+        errors = context.options().samplesKeys()
+                ? null
+                : TopicComparison.ofSideOutput(
+                        context, context.namespace().getErrorPartition(), SideRecords::normalizeError);
+        retainQueries(queries.size());
+    }
+
+    /** Compares the first candidates, at least one, and stops early at a difference. The report names those compared. */
+    VerificationReport compareOutput(BooleanSupplier isMemoryLow) {
+        for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+            compareBatch(batch);
+            if (!listDifferences().isEmpty()) {
+                return buildReport();
+            }
+            if (queries.size() > 1 && isMemoryLow.getAsBoolean()) {
+                retainQueries(queries.size() / 2);
+            }
+        }
+        parallelism.forEach(listTopics(), TopicComparison::awaitAllRecords);
+        checkRemainders();
+        return buildReport();
+    }
+
+    private void retainQueries(int queryCount) {
+        queries.subList(queryCount, queries.size()).clear();
+        Set<Integer> queryIds = listVersions().stream().map(StandingQuery::id).collect(Collectors.toSet());
+        tree.retainQueries(queryIds.size());
+        errorCountsById.keySet().retainAll(queryIds);
+        if (errors != null) {
+            errors.retainKeys(SideRecords.createErrorFilter(queryIds));
+        }
+    }
+
+    private void compareBatch(OrderedScan.Batch batch) {
+        Iterator<RowOutput> outputs =
+                tree.processRows(batch.rows(), batch.watermarkNanos()).iterator();
+        Map<Integer, RowOutput> outputsById = new HashMap<>();
+        for (StandingQuery version : listVersions()) {
+            RowOutput output = outputs.next();
+            outputsById.put(version.id(), output);
+            compareErrors(version, output.removedRows());
+        }
+        parallelism.forEach(queries, query -> query.compareRows(id -> Objects.requireNonNull(outputsById.get(id))));
+        if (sideOutputs != null) {
+            sideOutputs.compareRecords(batch.excludedRecords());
+        }
+    }
+
+    private void compareErrors(StandingQuery version, List<RemovedRow> removedRows) {
+        if (errors != null) {
+            removedRows.forEach(removed -> errors.expectSideRecord(SideRecords.formatError(version, removed), true));
+            errorCountsById.merge(version.id(), (long) removedRows.size(), Long::sum);
+            errors.readAhead();
+        }
+    }
+
+    /** While the input stays the same, output that was committed after the snapshot must be expected too. */
+    private void checkRemainders() {
+        Map<String, List<OffsetRange>> latestRanges = new ConcurrentHashMap<>();
+        parallelism.forEach(
+                listTopics(),
+                topic -> latestRanges.put(topic.getTopic(), context.store().listOffsets(topic.getTopic())));
+        boolean inputCurrent = context.isInputCurrent(table);
+        parallelism.forEach(listTopics(), topic -> {
+            List<OffsetRange> snapshot = context.getRanges(topic.getTopic());
+            List<OffsetRange> latest = latestRanges.getOrDefault(topic.getTopic(), snapshot);
+            topic.checkRemainder(inputCurrent && latest.size() == snapshot.size() ? latest : snapshot);
+        });
+    }
+
+    private VerificationReport buildReport() {
+        SortedMap<String, Long> rowCounts = new TreeMap<>();
+        queries.forEach(query ->
+                rowCounts.put(query.getQuery().getName(), query.getTopic().getMatchedCount()));
+        // The matches include those of deferred queries, and the expected records include those not yet committed.
+        long expectedErrorCount =
+                errorCountsById.values().stream().mapToLong(Long::longValue).sum();
+        return new VerificationReport(
+                rowCounts,
+                queries.stream()
+                        .mapToLong(query -> query.getTopic().getKeyCount())
+                        .sum(),
+                sideOutputs == null ? 0 : sideOutputs.getLate().getMatchedCount(),
+                sideOutputs == null ? 0 : sideOutputs.getRejected().getMatchedCount(),
+                errors == null ? 0 : Math.min(errors.getMatchedCount(), expectedErrorCount),
+                context.options().sample(),
+                listDifferences());
+    }
+
+    private List<StandingQuery> listVersions() {
+        return queries.stream()
+                .flatMap(query -> query.getQuery().entries().stream())
+                .map(QueryEntry::query)
+                .toList();
+    }
+
+    private List<TopicComparison> listTopics() {
+        List<TopicComparison> topics = new ArrayList<>();
+        queries.forEach(query -> topics.add(query.getTopic()));
+        if (sideOutputs != null) {
+            topics.addAll(List.of(sideOutputs.getLate(), sideOutputs.getRejected()));
+        }
+        if (errors != null) {
+            topics.add(errors);
+        }
+        return topics;
+    }
+
+    private List<String> listDifferences() {
+        return listTopics().stream()
+                .flatMap(topic -> topic.findDifference().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,238 @@
+package io.bullpen.reference.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.reference.StoredInput;
+import io.bullpen.reference.execution.Parallelism;
+import io.bullpen.reference.store.RecordStore;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputVerifierTest {
+    private static final String PRICES =
+            "SELECT MAX(price) OVER (PARTITION BY symbol ORDER BY ts ROWS 0 PRECEDING) AS p FROM trades";
+    private static final String LATE_RECORD = """
+            {"partition":0,"offset":2,"reason":"late","detail":"any text","watermark":"1970-01-01T00:00:00.300Z",
+             "key":null,"value":"%s"}
+            """.formatted(
+                    Base64.getEncoder().encodeToString(StoredInput.encodeText(StoredInput.formatTrade("A", 99, 290))));
+    private static final String REJECTED_RECORD = """
+            {"partition":1,"offset":3,"reason":"invalid-record","watermark":"1970-01-01T00:00:01.100Z","key":null,"value":"ew=="}
+            """;
+    private static final String ERROR_RECORD = """
+            {"query":"failing","query_id":2,"reason":"division by zero","event_time":"1970-01-01T00:00:00.300Z",
+             "partition":0,"offset":1}
+            """;
+    private static final Map<String, String> SIDE_RECORDS = Map.of(
+            "bullpen.late.trades",
+            LATE_RECORD,
+            "bullpen.rejected.trades",
+            REJECTED_RECORD,
+            "bullpen.errors",
+            ERROR_RECORD);
+
+    private final StoredInput input = new StoredInput();
+
+    @BeforeEach
+    void storeInput() {
+        input.appendExample();
+        input.appendRecord("trades", 1, null, "{");
+        input.addQuery("prices", PRICES);
+        input.addQuery("failing", "SELECT price FROM trades WHERE 1 / (price - 10) > 5");
+    }
+
+    @Test
+    void acceptsEqualOutput() {
+        commitOutput("9 10 11 12");
+
+        VerificationReport report = verifyOutput(VerificationOptions.IN_MEMORY);
+
+        assertThat(report.isSuccess()).isTrue();
+        assertThat(report.formatText())
+                .contains("4 rows of 1 result keys in 2 queries", "1 late, 1 rejected and 1 error");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "9 11 12,       offset 1 differs,        10",
+        "9 10 11,       is missing,              12",
+        "9 10 10 11 12, offset 2 differs,        11",
+        "9 10 11 12 12, offset 4 is a duplicate, 12",
+        "9 11 10 12,    offset 1 differs,        10",
+        "9 10 11 13,    offset 3 differs,        13",
+        "9 10 11 12.0,  offset 3 differs,        12.0",
+        "9 10 11 12 14, is not final,            14"
+    })
+    void reportsFirstDifferingRow(String prices, String description, String reportedPrice) {
+        commitOutput(prices);
+
+        assertFailure(VerificationOptions.IN_MEMORY, "bullpen.results.prices", description, formatRow(reportedPrice));
+    }
+
+    @Test
+    void failsIfKeyIsInTwoPartitions() {
+        commitOutput("9 10 11");
+        input.appendRecord("bullpen.results.prices", 1, "A", formatRow("12"));
+
+        assertFailure(VerificationOptions.IN_MEMORY, "two partitions");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bullpen.late.trades", "bullpen.rejected.trades", "bullpen.errors"})
+    void requiresEachSideRecordExactlyOnce(String topic) {
+        commitRows("prices", "9 10 11 12");
+        SIDE_RECORDS.keySet().stream().filter(other -> !other.equals(topic)).forEach(this::commitSideRecord);
+        assertFailure(VerificationOptions.IN_MEMORY, topic, "is missing");
+
+        commitSideRecord(topic);
+        commitSideRecord(topic);
+        assertFailure(VerificationOptions.IN_MEMORY, topic, "is a duplicate");
+    }
+
+    @Test
+    void failsWithoutRows() {
+        commitOutput("9 10 11 12");
+
+        assertFailure(VerificationOptions.IN_MEMORY.withQueries(List.of("failing")), "nothing to compare");
+    }
+
+    @Test
+    void acceptsOnlyPrefixAsIncompleteOutput() {
+        VerificationOptions options = VerificationOptions.IN_MEMORY.withIncompleteOutput();
+        commitRows("prices", "9 10");
+        assertThat(verifyOutput(options).isSuccess()).isTrue();
+
+        commitRows("prices", "12");
+        assertFailure(options, "offset 2 differs");
+    }
+
+    @Test
+    void comparesReplacedQueryAsOneSequence() {
+        input.addQuery("replaced", PRICES, Long.MIN_VALUE, 500_000_000);
+        input.addQuery("replaced", PRICES.replace("(price)", "(-price)"), 500_000_000, QueryEntry.NO_END);
+        commitOutput("9 10 11 12");
+        commitRows("replaced", "9 10 -11 -12");
+
+        VerificationReport report = verifyOutput(VerificationOptions.IN_MEMORY);
+
+        assertThat(report.differences()).isEmpty();
+        assertThat(report.rowCounts()).containsEntry("replaced", 4L);
+    }
+
+    @Test
+    void defersQueriesToFurtherPassesWhenMemoryIsLow() {
+        input.addQuery("last", PRICES);
+        commitOutput("9 10 11 12");
+        commitRows("last", "9 10 11 12");
+        OutputVerifier verifier = new OutputVerifier(
+                input.getStore(), input::getCatalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY, () -> true);
+        assertThat(verifier.runVerification()).isEqualTo(verifyOutput(VerificationOptions.IN_MEMORY));
+
+        commitRows("last", "12");
+        assertThat(verifier.runVerification().formatText()).contains("bullpen.results.last", "is a duplicate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForOutputAndAcceptsNewerRowsOnlyFromNewerInput(boolean liveFeed) {
+        commitOutput("9");
+        AtomicInteger fetchCount = new AtomicInteger();
+        RecordStore store = new ObservedStore(input.getStore(), topic -> {
+            if (topic.equals("bullpen.results.prices") && fetchCount.incrementAndGet() == 5) {
+                if (liveFeed) {
+                    input.appendTrade(0, "A", 16, 1450);
+                    input.appendTrade(1, "A", 17, 1450);
+                }
+                commitRows("prices", "10 11 12 14");
+            }
+        });
+        VerificationOptions options =
+                new VerificationOptions(Duration.ofMinutes(1), List.of(), null, true, Parallelism.CALLING_THREAD);
+
+        VerificationReport report = OutputVerifier.verifyRecords(store, input.getCatalog(), Namespace.DEFAULT, options);
+
+        assertThat(report.rowCount()).isEqualTo(4);
+        assertThat(report.isSuccess()).isEqualTo(liveFeed);
+    }
+
+    @Test
+    void comparesManyBatchesInFullOrAsSample() {
+        commitOutput("9 10 11 12 14 15");
+        int rowCount = 30_000;
+        for (int index = 0; index < rowCount; index++) {
+            String symbol = "S" + index % 1000;
+            input.appendTrade(index / 7 % 2, symbol, index + 20, 2000 + index / 3);
+            input.appendRecord("bullpen.results.prices", index % 2, symbol, formatRow(Integer.toString(index + 20)));
+        }
+        input.appendTrade(0, "A", 1, 100_000);
+        input.appendTrade(1, "A", 1, 100_000);
+        VerificationOptions options = VerificationOptions.of(Duration.ZERO);
+
+        VerificationReport full = verifyOutput(options);
+        VerificationReport sampled = verifyOutput(options.withSample(2, 0.1, 7));
+
+        assertThat(List.of(full, sampled)).allMatch(VerificationReport::isSuccess);
+        assertThat(full.rowCount()).isEqualTo(rowCount + 6L);
+        assertThat(sampled.keyCount()).isBetween(50L, 150L);
+        IntStream.range(0, 1000)
+                .forEach(key -> input.appendRecord("bullpen.results.prices", key % 2, "S" + key, formatRow("1")));
+        assertFailure(options.withSample(2, 0.1, 7), "seed 7", "is a duplicate");
+    }
+
+    /** Tells {@code observer} the topic of each fetch before it runs. */
+    private record ObservedStore(RecordStore store, Consumer<String> observer) implements RecordStore {
+        @Override
+        public List<OffsetRange> listOffsets(String topic) {
+            return store.listOffsets(topic);
+        }
+
+        @Override
+        public List<RecordStore.Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis) {
+            observer.accept(requests.getFirst().partition().topic());
+            return store.fetchPages(requests, maxWaitMillis);
+        }
+    }
+
+    private void commitOutput(String prices) {
+        commitRows("prices", prices);
+        SIDE_RECORDS.keySet().forEach(this::commitSideRecord);
+    }
+
+    private void commitRows(String queryName, String prices) {
+        for (String price : prices.split(" ", -1)) {
+            input.appendRecord("bullpen.results." + queryName, 0, "A", formatRow(price));
+        }
+    }
+
+    private void commitSideRecord(String topic) {
+        input.appendRecord(topic, 0, null, SIDE_RECORDS.get(topic));
+    }
+
+    private static String formatRow(String price) {
+        return "{\"p\":" + price + "}";
+    }
+
+    private VerificationReport verifyOutput(VerificationOptions options) {
+        return OutputVerifier.verifyRecords(input.getStore(), input.getCatalog(), Namespace.DEFAULT, options);
+    }
+
+    private void assertFailure(VerificationOptions options, String... expectedParts) {
+        VerificationReport report = verifyOutput(options);
+        assertThat(report.formatText()).contains("FAILED").contains(expectedParts);
+        assertThat(report.isSuccess()).isFalse();
+    }
+}
