@@ -15,12 +15,13 @@
       <artifactId>bullpen-plan</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.codehaus.janino</groupId>
-      <artifactId>janino</artifactId>
-    </dependency>
-    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-reference</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

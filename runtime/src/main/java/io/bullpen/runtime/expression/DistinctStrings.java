@@ -1,0 +1,138 @@
+package io.bullpen.runtime.expression;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.ColumnReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Gives dense IDs to the values that a VARCHAR column has held, so that a function of the column is computed once per
+ * value and stored in an array. NULL and each error count as values. The IDs start again at 0 when the column's
+ * dictionary is replaced, which bounds those arrays.
+ */
+public final class DistinctStrings {
+    private static final int MARK_COUNT = Byte.MAX_VALUE + 1;
+
+    private final ExpressionScope scope;
+    private final ColumnReader column;
+    private final Supplier<int[]> batchValueIds;
+    private final Vector newValues = new Vector(SqlType.VARCHAR);
+    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, List.of(), false);
+    /** A key is a mark, or a dictionary code plus {@link #MARK_COUNT}. */
+    private final IntArrayList keysByValueId = new IntArrayList();
+    /** Holds the ID plus 1, or 0 for a key that has not occurred. */
+    private int[] valueIdsByKey = {};
+
+    private int[] valueIds = {};
+    private long restartCount;
+    private boolean restartRequested;
+
+    /** Computes and stores a function of the values that it has not seen. */
+    @FunctionalInterface
+    public interface NewValueListener {
+        /** Handles {@link #getNewValues}, whose IDs start at {@code firstValueId}. At 0, all earlier IDs are void. */
+        void onNewValues(int firstValueId, int valueCount);
+    }
+
+    DistinctStrings(ExpressionScope scope, ColumnReader column) {
+        this.scope = scope;
+        this.column = column;
+        batchValueIds = scope.cachePerBatch(this::assignValueIds);
+    }
+
+    public Cursor openCursor(NewValueListener listener) {
+        return new Cursor(listener);
+    }
+
+    /** Returns the values of the current call to a {@link NewValueListener}. */
+    public Vector getNewValues() {
+        return newValues;
+    }
+
+    /** Binds an expression of the column to {@link #getNewValues}. */
+    ColumnReader bindOverNewValues(Expression expression) {
+        return newValueScope.bind(expression);
+    }
+
+    /** Makes the IDs start again with the next batch. */
+    void requestRestart() {
+        restartRequested = true;
+    }
+
+    private int[] assignValueIds() {
+        Vector strings = column.read();
+        StringDictionary dictionary = strings.getDictionary();
+        if (restartRequested || !dictionary.equals(newValues.getDictionary())) {
+            restart(dictionary);
+        }
+        int rowCount = scope.getRowCount();
+        valueIds = IntArrays.grow(valueIds, rowCount, 0);
+        valueIdsByKey = IntArrays.grow(valueIdsByKey, MARK_COUNT + dictionary.size());
+        long[] codes = strings.getWords();
+        byte[] marks = strings.hasMarks() ? strings.useMarks() : null;
+        for (int row = 0; row < rowCount; row++) {
+            int key = marks == null || marks[row] == Vector.PRESENT ? MARK_COUNT + (int) codes[row] : marks[row];
+            if (valueIdsByKey[key] == 0) {
+                keysByValueId.add(key);
+                valueIdsByKey[key] = keysByValueId.size();
+            }
+            valueIds[row] = valueIdsByKey[key] - 1;
+        }
+        return valueIds;
+    }
+
+    private void restart(StringDictionary dictionary) {
+        for (int valueId = 0; valueId < keysByValueId.size(); valueId++) {
+            valueIdsByKey[keysByValueId.getInt(valueId)] = 0;
+        }
+        keysByValueId.clear();
+        newValues.setDictionary(dictionary);
+        restartRequested = false;
+        restartCount++;
+    }
+
+    private void loadNewValues(int firstValueId, int valueCount) {
+        newValues.reset(valueCount);
+        for (int row = 0; row < valueCount; row++) {
+            int key = keysByValueId.getInt(firstValueId + row);
+            if (key < MARK_COUNT) {
+                newValues.setMark(row, (byte) key);
+            } else {
+                newValues.getWords()[row] = (long) key - MARK_COUNT;
+            }
+        }
+        newValueScope.acceptBatch(valueCount);
+    }
+
+    /** Tracks which values one listener has seen. */
+    public final class Cursor {
+        private final NewValueListener listener;
+        private long seenRestartCount;
+        private int seenValueCount;
+
+        private Cursor(NewValueListener listener) {
+            this.listener = listener;
+        }
+
+        /** Returns the value ID of each row of the current batch, after the listener has seen all of the values. */
+        public int[] readValueIds() {
+            int[] result = batchValueIds.get();
+            if (seenRestartCount != restartCount) {
+                seenRestartCount = restartCount;
+                seenValueCount = 0;
+            }
+            while (seenValueCount < keysByValueId.size()) {
+                int valueCount = Math.min(keysByValueId.size() - seenValueCount, Vector.BATCH_CAPACITY);
+                loadNewValues(seenValueCount, valueCount);
+                listener.onNewValues(seenValueCount, valueCount);
+                seenValueCount += valueCount;
+            }
+            return result;
+        }
+    }
+}

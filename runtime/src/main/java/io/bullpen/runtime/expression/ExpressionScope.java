@@ -1,0 +1,144 @@
+package io.bullpen.runtime.expression;
+
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The expressions over one operator's output. It passes each batch to its consumers, and evaluates an expression when
+ * the first of them reads it.
+ */
+public final class ExpressionScope implements InputBinder, BatchConsumer {
+    private final InputBinder source;
+    private final Collection<Expression> precomputed;
+    private final boolean cachesStrings;
+    private final List<BatchConsumer> consumers = new ArrayList<>();
+    private final Map<Expression, ColumnReader> readers = new HashMap<>();
+    private final Map<Expression, DoubleSupplier> magnitudeBounds = new HashMap<>();
+    private final Map<Expression, DistinctStrings> distinctStrings = new HashMap<>();
+    private final Map<Expression, PredicateGroup> openGroups = new HashMap<>();
+    private long batchNumber;
+    private int rowCount;
+
+    /** Creates a scope in which {@code source} resolves the columns and the calls in {@code precomputed}. */
+    public ExpressionScope(InputBinder source, Collection<Expression> precomputed) {
+        this(source, precomputed, true);
+    }
+
+    ExpressionScope(InputBinder source, Collection<Expression> precomputed, boolean cachesStrings) {
+        this.source = source;
+        this.precomputed = precomputed;
+        this.cachesStrings = cachesStrings;
+    }
+
+    public void addConsumer(BatchConsumer consumer) {
+        consumers.add(consumer);
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        this.rowCount = rowCount;
+        batchNumber++;
+        for (BatchConsumer consumer : consumers) {
+            consumer.acceptBatch(rowCount);
+        }
+    }
+
+    @Override
+    public ColumnReader bind(Expression expression) {
+        // Creating a reader binds its arguments, which computeIfAbsent does not allow.
+        ColumnReader reader = readers.get(expression);
+        if (reader == null) {
+            reader = cachePerBatch(createReader(expression)::read)::get;
+            readers.put(expression, reader);
+        }
+        return reader;
+    }
+
+    /** Returns the distinct values of a VARCHAR expression. */
+    public DistinctStrings bindDistinctStrings(Expression expression) {
+        ColumnReader reader = bind(expression);
+        return distinctStrings.computeIfAbsent(expression, _ -> new DistinctStrings(this, reader));
+    }
+
+    /** Returns a selector of the rows for which {@code predicate} is TRUE. */
+    public RowSelector bindPredicate(Expression predicate, RowErrorListener errorListener) {
+        RowSelector selector = new PredicateSelector(bind(predicate), errorListener);
+        ColumnReference column = findOnlyStringColumn(predicate);
+        if (column == null) {
+            return selector;
+        }
+        PredicateGroup group = openGroups.get(column);
+        if (group == null || group.isFull()) {
+            group = new PredicateGroup(this, bindDistinctStrings(column));
+            openGroups.put(column, group);
+        }
+        return group.addPredicate(predicate, selector);
+    }
+
+    /** Returns an upper bound of the absolute values of {@code expression} in the current batch. */
+    DoubleSupplier bindMagnitudeBound(Expression expression) {
+        ColumnReader reader = bind(expression);
+        return magnitudeBounds.computeIfAbsent(
+                expression, _ -> cachePerBatch(() -> MagnitudeBounds.computeBound(reader.read(), rowCount))::get);
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns a supplier that runs {@code computation} at most once per batch. */
+    <T> Supplier<T> cachePerBatch(Supplier<T> computation) {
+        return new Supplier<>() {
+            private long cachedBatchNumber;
+            private @Nullable T value;
+
+            @Override
+            public T get() {
+                if (value == null || cachedBatchNumber != batchNumber) {
+                    value = computation.get();
+                    cachedBatchNumber = batchNumber;
+                }
+                return value;
+            }
+        };
+    }
+
+    private ColumnReader createReader(Expression expression) {
+        return switch (expression) {
+            case ColumnReference column -> source.bind(column);
+            case Literal literal -> new LiteralReader(this, literal);
+            case Call call -> precomputed.contains(call) ? source.bind(call) : createCallReader(call);
+        };
+    }
+
+    private ColumnReader createCallReader(Call call) {
+        ColumnReference column = findOnlyStringColumn(call);
+        if (column != null) {
+            return new CachedStringExpression(this, bindDistinctStrings(column), call);
+        }
+        ColumnReader general = new KernelReader(this, call);
+        return Fusion.isFusible(call) ? new FusedExpression(this, call, general) : general;
+    }
+
+    private @Nullable ColumnReference findOnlyStringColumn(Expression expression) {
+        List<ColumnReference> columns = List.copyOf(Expressions.collectColumns(expression));
+        return cachesStrings && columns.size() == 1 && columns.getFirst().type().kind() == TypeKind.VARCHAR
+                ? columns.getFirst()
+                : null;
+    }
+}

@@ -1,0 +1,31 @@
+package io.bullpen.runtime.expression;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.ColumnReader;
+
+/** Evaluates one call from the columns of its arguments. */
+final class KernelReader implements ColumnReader {
+    private final ExpressionScope scope;
+    private final Kernel kernel;
+    private final BoundColumns arguments;
+    private final Vector result;
+
+    KernelReader(ExpressionScope scope, Call call) {
+        this.scope = scope;
+        kernel = Kernels.createKernel(call);
+        int columnCount =
+                call.function() == ScalarFunction.IN ? 1 : call.arguments().size();
+        arguments = new BoundColumns(call.arguments().subList(0, columnCount), scope);
+        result = new Vector(call.type());
+    }
+
+    @Override
+    public Vector read() {
+        VectorRows.resetResult(result, scope.getRowCount());
+        kernel.computeBatch(arguments.readVectors(), scope.getRowCount(), result);
+        return result;
+    }
+}

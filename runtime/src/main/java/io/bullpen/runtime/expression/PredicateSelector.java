@@ -1,0 +1,56 @@
+package io.bullpen.runtime.expression;
+
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.ColumnReader;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
+/** Selects the TRUE rows of a BOOLEAN column, and reports its errors. */
+final class PredicateSelector implements RowSelector {
+    private final ColumnReader predicate;
+    private final RowErrorListener errorListener;
+    private int[] rows = {};
+
+    PredicateSelector(ColumnReader predicate, RowErrorListener errorListener) {
+        this.predicate = predicate;
+        this.errorListener = errorListener;
+    }
+
+    @Override
+    public Selection selectRows(int rowCount) {
+        Vector conditions = predicate.read();
+        rows = IntArrays.grow(rows, rowCount, 0);
+        int count = conditions.hasMarks()
+                ? selectMarked(conditions, rowCount)
+                : selectPlain(conditions.getWords(), rowCount, rows);
+        return new Selection(rows, count);
+    }
+
+    private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
+        // The JIT compiler vectorizes the sum, so it is a cheap test for the cases that need no indexes.
+        long trueCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            trueCount += conditions[row];
+        }
+        if (trueCount != 0 && trueCount != rowCount) {
+            for (int row = 0, count = 0; row < rowCount; row++) {
+                rows[count] = row;
+                count += (int) conditions[row];
+            }
+        }
+        return (int) trueCount;
+    }
+
+    private int selectMarked(Vector conditions, int rowCount) {
+        long[] words = conditions.getWords();
+        byte[] marks = conditions.useMarks();
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            rows[count] = row;
+            count += (int) (words[row] & WordFunctions.isEqual(marks[row], Vector.PRESENT));
+            if (marks[row] > Vector.NULL) {
+                errorListener.onRowError(row, Vector.toError(marks[row]));
+            }
+        }
+        return count;
+    }
+}

@@ -1,0 +1,87 @@
+package io.bullpen.runtime.expression;
+
+import io.bullpen.data.Decimals;
+import io.bullpen.data.Vector;
+import java.time.LocalDate;
+import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalField;
+import java.util.function.LongUnaryOperator;
+
+/** Functions of UTC timestamps. The timestamp is the last argument. */
+final class TimeKernels {
+    private static final long MILLISECOND_NANOS = 1_000_000;
+    private static final long SECOND_NANOS = 1000 * MILLISECOND_NANOS;
+    private static final long MINUTE_NANOS = 60 * SECOND_NANOS;
+    private static final long HOUR_NANOS = 60 * MINUTE_NANOS;
+    private static final long DAY_NANOS = 24 * HOUR_NANOS;
+
+    private TimeKernels() {}
+
+    static StrictKernel createExtract(String unit) {
+        LongUnaryOperator extractor = switch (unit) {
+            case "YEAR" -> nanos -> toDate(nanos).getYear();
+            case "QUARTER" -> nanos -> toDate(nanos).get(IsoFields.QUARTER_OF_YEAR);
+            case "MONTH" -> nanos -> toDate(nanos).getMonthValue();
+            case "DAY" -> nanos -> toDate(nanos).getDayOfMonth();
+            case "DOY" -> nanos -> toDate(nanos).getDayOfYear();
+            case "ISODOW" -> nanos -> toDate(nanos).get(ChronoField.DAY_OF_WEEK);
+            case "HOUR" -> nanos -> Math.floorMod(nanos, DAY_NANOS) / HOUR_NANOS;
+            case "MINUTE" -> nanos -> Math.floorMod(nanos, HOUR_NANOS) / MINUTE_NANOS;
+            case "SECOND" -> nanos -> Math.floorMod(nanos, MINUTE_NANOS) / SECOND_NANOS;
+            case "EPOCH" -> nanos -> Math.floorDiv(nanos, SECOND_NANOS);
+            default -> throw new IllegalArgumentException("EXTRACT has no unit " + unit);
+        };
+        return (arguments, row, result) -> result.getWords()[row] = extractor.applyAsLong(getNanos(arguments, row));
+    }
+
+    static StrictKernel createTruncation(String unit) {
+        return switch (unit) {
+            case "YEAR" -> createCalendarTruncation(ChronoField.DAY_OF_YEAR);
+            case "QUARTER" -> createCalendarTruncation(IsoFields.DAY_OF_QUARTER);
+            case "MONTH" -> createCalendarTruncation(ChronoField.DAY_OF_MONTH);
+            case "DAY" -> createFixedTruncation(DAY_NANOS);
+            case "HOUR" -> createFixedTruncation(HOUR_NANOS);
+            case "MINUTE" -> createFixedTruncation(MINUTE_NANOS);
+            case "SECOND" -> createFixedTruncation(SECOND_NANOS);
+            case "MILLISECOND" -> createFixedTruncation(MILLISECOND_NANOS);
+            default -> throw new IllegalArgumentException("DATE_TRUNC has no unit " + unit);
+        };
+    }
+
+    static StrictKernel createFixedTruncation(long unitNanos) {
+        return (arguments, row, result) ->
+                storeProduct(Math.floorDiv(getNanos(arguments, row), unitNanos), unitNanos, result, row);
+    }
+
+    static StrictKernel createDifference() {
+        return (arguments, row, result) -> {
+            long start = arguments[1].getWords()[row];
+            long end = arguments[2].getWords()[row];
+            // The distance between two timestamps always fits an unsigned word.
+            long unitCount = Long.divideUnsigned(
+                    Math.max(start, end) - Math.min(start, end), arguments[0].getWords()[row]);
+            long sign = end < start ? -1 : 1;
+            Decimals.multiply(0, unitCount, 0, sign >> 63, sign, 0, result, row);
+        };
+    }
+
+    private static StrictKernel createCalendarTruncation(TemporalField dayOfUnit) {
+        return (arguments, row, result) -> {
+            LocalDate firstDay = toDate(getNanos(arguments, row)).with(dayOfUnit, 1);
+            storeProduct(firstDay.toEpochDay(), DAY_NANOS, result, row);
+        };
+    }
+
+    private static void storeProduct(long unitCount, long unitNanos, Vector result, int row) {
+        Decimals.storeChecked(Math.multiplyHigh(unitCount, unitNanos), unitCount * unitNanos, result, row);
+    }
+
+    private static long getNanos(Vector[] arguments, int row) {
+        return arguments[arguments.length - 1].getWords()[row];
+    }
+
+    private static LocalDate toDate(long nanos) {
+        return LocalDate.ofEpochDay(Math.floorDiv(nanos, DAY_NANOS));
+    }
+}

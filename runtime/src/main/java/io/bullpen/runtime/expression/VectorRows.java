@@ -1,0 +1,139 @@
+package io.bullpen.runtime.expression;
+
+import io.bullpen.data.Decimals;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import java.math.BigDecimal;
+import java.util.Arrays;
+
+/** Operations on single rows of vectors of any type. */
+public final class VectorRows {
+    private VectorRows() {}
+
+    /** Compares two values of one type kind. Neither is marked. */
+    public static int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
+        long word = left.getWords()[leftRow];
+        long otherWord = right.getWords()[rightRow];
+        return switch (left.getType().kind()) {
+            case BOOLEAN, INT, BIGINT, TIMESTAMP, INTERVAL -> Long.compare(word, otherWord);
+            case DOUBLE -> Double.compare(getDouble(left, leftRow), getDouble(right, rightRow));
+            case VARCHAR -> compareStrings(left.getDictionary(), (int) word, right.getDictionary(), (int) otherWord);
+            case DECIMAL ->
+                Decimals.compare(
+                        left.getHighWord(leftRow),
+                        word,
+                        left.getType().scale(),
+                        right.getHighWord(rightRow),
+                        otherWord,
+                        right.getType().scale());
+        };
+    }
+
+    /** Returns true if the two rows are equal in every column, where NULL equals NULL. */
+    public static boolean areRowsEqual(Vector[] left, int leftRow, Vector[] right, int rightRow) {
+        for (int i = 0; i < left.length; i++) {
+            byte mark = left[i].getMark(leftRow);
+            if (mark != right[i].getMark(rightRow)
+                    || (mark == Vector.PRESENT && compareValues(left[i], leftRow, right[i], rightRow) != 0)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Raises the mark of each row of {@code result} to the largest one among {@code columns}. */
+    public static void mergeMarks(Vector[] columns, int rowCount, Vector result) {
+        for (Vector column : columns) {
+            if (column.hasMarks()) {
+                byte[] marks = column.useMarks();
+                byte[] merged = result.useMarks();
+                for (int row = 0; row < rowCount; row++) {
+                    merged[row] = (byte) Math.max(merged[row], marks[row]);
+                }
+            }
+        }
+    }
+
+    /** Copies a value or a mark between vectors of one type. A string is added to the dictionary of {@code target}. */
+    static void copyRow(Vector source, int sourceRow, Vector target, int targetRow) {
+        long word = source.getWords()[sourceRow];
+        if (source.getMark(sourceRow) != Vector.PRESENT) {
+            target.setMark(targetRow, source.getMark(sourceRow));
+        } else if (source.getType().kind() == TypeKind.VARCHAR) {
+            target.getWords()[targetRow] = target.getDictionary().intern(source.getDictionary(), (int) word);
+        } else {
+            target.setWide(targetRow, source.getHighWord(sourceRow), word);
+        }
+    }
+
+    /** Resets a vector that owns its dictionary, and replaces the dictionary if it is full. */
+    static void resetResult(Vector result, int capacity) {
+        result.reset(capacity);
+        if (hasFullDictionary(result)) {
+            result.setDictionary(new StringDictionary());
+        }
+    }
+
+    static boolean hasFullDictionary(Vector vector) {
+        return vector.getType().kind() == TypeKind.VARCHAR
+                && vector.getDictionary().isFull();
+    }
+
+    static double getDouble(Vector vector, int row) {
+        return Double.longBitsToDouble(vector.getWords()[row]);
+    }
+
+    static String getString(Vector vector, int row) {
+        return vector.getDictionary().getString((int) vector.getWords()[row]);
+    }
+
+    /** Returns the exact value of a number of any type. */
+    static BigDecimal getExact(Vector vector, int row) {
+        return vector.getType().kind() == TypeKind.DOUBLE
+                ? new BigDecimal(getDouble(vector, row))
+                : Decimals.toBigDecimal(
+                        vector.getHighWord(row),
+                        vector.getWords()[row],
+                        vector.getType().scale());
+    }
+
+    /** Stores {@code value} rounded to the numeric type of {@code result}, or an overflow. */
+    static void setExact(Vector result, int row, BigDecimal value) {
+        if (result.getType().kind() == TypeKind.DOUBLE) {
+            setDouble(result, row, value.doubleValue());
+        } else {
+            Decimals.store(value, result, row);
+        }
+    }
+
+    /** Stores {@code value}, or an error if it is not finite. */
+    static void setDouble(Vector result, int row, double value) {
+        if (Double.isFinite(value)) {
+            result.getWords()[row] = WordFunctions.toWord(value);
+        } else {
+            setError(result, row, Double.isNaN(value) ? EvaluationError.INVALID_ARGUMENT : EvaluationError.OVERFLOW);
+        }
+    }
+
+    static void setBoolean(Vector result, int row, boolean value) {
+        result.getWords()[row] = value ? 1 : 0;
+    }
+
+    static void setError(Vector result, int row, EvaluationError error) {
+        result.setMark(row, Vector.toMark(error));
+    }
+
+    private static int compareStrings(StringDictionary left, int leftCode, StringDictionary right, int rightCode) {
+        int leftOffset = left.getOffset(leftCode);
+        int rightOffset = right.getOffset(rightCode);
+        return Arrays.compareUnsigned(
+                left.getBytes(),
+                leftOffset,
+                leftOffset + left.getLength(leftCode),
+                right.getBytes(),
+                rightOffset,
+                rightOffset + right.getLength(rightCode));
+    }
+}

@@ -1,0 +1,59 @@
+package io.bullpen.runtime.stateless;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.expression.VectorRows;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+
+/** Selects the rows in which no expression is an error, and reports each other row once. */
+public final class ErrorFreeSelector implements RowSelector {
+    private final BoundColumns checkedColumns;
+    private final RowErrorListener errorListener;
+    private final Vector mergedMarks = new Vector(SqlType.BOOLEAN);
+    private int[] rows = {};
+
+    public ErrorFreeSelector(List<Expression> expressions, InputBinder input, RowErrorListener errorListener) {
+        checkedColumns = new BoundColumns(expressions, input);
+        this.errorListener = errorListener;
+    }
+
+    @Override
+    public Selection selectRows(int rowCount) {
+        Vector[] columns = checkedColumns.readVectors();
+        if (!containsError(columns, rowCount)) {
+            return new Selection(rows, rowCount);
+        }
+        rows = IntArrays.grow(rows, rowCount, 0);
+        mergedMarks.reset(rowCount);
+        VectorRows.mergeMarks(columns, rowCount, mergedMarks);
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            byte mark = mergedMarks.getMark(row);
+            if (mark > Vector.NULL) {
+                errorListener.onRowError(row, Vector.toError(mark));
+            } else {
+                rows[count++] = row;
+            }
+        }
+        return new Selection(rows, count);
+    }
+
+    private static boolean containsError(Vector[] columns, int rowCount) {
+        int markBits = 0;
+        for (Vector column : columns) {
+            if (column.hasMarks()) {
+                byte[] marks = column.useMarks();
+                for (int row = 0; row < rowCount; row++) {
+                    markBits |= marks[row];
+                }
+            }
+        }
+        return markBits > Vector.NULL;
+    }
+}

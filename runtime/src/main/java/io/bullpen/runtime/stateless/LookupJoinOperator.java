@@ -1,0 +1,103 @@
+package io.bullpen.runtime.stateless;
+
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.expression.DistinctStrings;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowIndex;
+import io.bullpen.runtime.expression.RowSelector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
+/** Appends the columns of the reference row with each row's key. A single VARCHAR key is looked up once per value. */
+public final class LookupJoinOperator implements Operator {
+    private final PhysicalOperator.LookupJoin join;
+    private final LookupTable table;
+    private final BatchConsumer matcher;
+    private final FilterOperator filter;
+    /** The table row of each input row, and after selection that of each output row. */
+    private final int[] matches = new int[Vector.BATCH_CAPACITY];
+
+    private final int[] matchedRows = new int[Vector.BATCH_CAPACITY];
+    private final IntArrayList unmatchedRows = new IntArrayList();
+    private int[] matchesByValueId = {};
+
+    public LookupJoinOperator(
+            PhysicalOperator.LookupJoin join, LookupTable table, ExpressionScope input, BatchConsumer downstream) {
+        this.join = join;
+        this.table = table;
+        filter = new FilterOperator(input, join.outer() ? this::selectAllRows : this::selectMatchedRows, downstream);
+        Expression firstKey = join.keys().getFirst();
+        matcher = join.keys().size() == 1 && firstKey.type().kind() == TypeKind.VARCHAR
+                ? createStringMatcher(input.bindDistinctStrings(firstKey))
+                : createRowMatcher(new BoundColumns(join.keys(), input));
+    }
+
+    @Override
+    public ColumnReader bindOutput(ColumnReference column) {
+        int columnIndex = join.columnNames().indexOf(column.name());
+        if (columnIndex < 0) {
+            return filter.bindOutput(column);
+        }
+        Vector joined = new Vector(column.type());
+        return () -> {
+            joined.gather(table.getColumn(columnIndex), matches, filter.getSelectedCount());
+            for (int i = 0; i < unmatchedRows.size(); i++) {
+                joined.setMark(unmatchedRows.getInt(i), Vector.NULL);
+            }
+            return joined;
+        };
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        matcher.acceptBatch(rowCount);
+        filter.acceptBatch(rowCount);
+    }
+
+    private BatchConsumer createRowMatcher(BoundColumns keys) {
+        return rowCount -> table.getIndex().findRows(keys.readVectors(), rowCount, matches, 0);
+    }
+
+    private BatchConsumer createStringMatcher(DistinctStrings keys) {
+        DistinctStrings.Cursor cursor = keys.openCursor((firstValueId, valueCount) -> {
+            matchesByValueId = IntArrays.grow(matchesByValueId, firstValueId + valueCount);
+            table.getIndex().findRows(new Vector[] {keys.getNewValues()}, valueCount, matchesByValueId, firstValueId);
+        });
+        return rowCount -> {
+            int[] valueIds = cursor.readValueIds();
+            for (int row = 0; row < rowCount; row++) {
+                matches[row] = matchesByValueId[valueIds[row]];
+            }
+        };
+    }
+
+    private RowSelector.Selection selectMatchedRows(int rowCount) {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int match = matches[row];
+            matchedRows[count] = row;
+            matches[count] = match;
+            count += ~match >>> 31;
+        }
+        return new RowSelector.Selection(matchedRows, count);
+    }
+
+    private RowSelector.Selection selectAllRows(int rowCount) {
+        unmatchedRows.clear();
+        for (int row = 0; row < rowCount; row++) {
+            if (matches[row] == RowIndex.NO_MATCH) {
+                matches[row] = 0;
+                unmatchedRows.add(row);
+            }
+        }
+        return new RowSelector.Selection(matchedRows, rowCount);
+    }
+}

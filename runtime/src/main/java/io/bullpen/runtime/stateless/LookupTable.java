@@ -1,0 +1,39 @@
+package io.bullpen.runtime.stateless;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.runtime.expression.RowIndex;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a reference table as columns, with an index of its primary key. The joins of a task share it. */
+public final class LookupTable {
+    private final Vector[] columns;
+    private final RowIndex index;
+
+    public LookupTable(ReferenceTable table, ReferenceRows rows) {
+        Collection<List<@Nullable Object>> values = rows.rowsByPrimaryKey().values();
+        columns = new Vector[table.columns().size()];
+        for (int i = 0; i < columns.length; i++) {
+            columns[i] = new Vector(table.columns().get(i).type());
+            // An outer join reads row 0 for a key without a match, also from an empty table.
+            columns[i].reset(Math.max(values.size(), 1));
+            int row = 0;
+            for (List<@Nullable Object> value : values) {
+                columns[i].setObject(row++, value.get(i));
+            }
+        }
+        index = new RowIndex(
+                table.primaryKeyIndexes().stream().map(i -> columns[i]).toArray(Vector[]::new), values.size());
+    }
+
+    Vector getColumn(int columnIndex) {
+        return columns[columnIndex];
+    }
+
+    RowIndex getIndex() {
+        return index;
+    }
+}

@@ -1,0 +1,172 @@
+package io.bullpen.runtime.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.reference.expression.Interpreter;
+import io.bullpen.runtime.ColumnReader;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ExpressionScopeTest {
+    private static final List<ColumnReference> COLUMNS = RandomExpressions.COLUMNS;
+    private static final Interpreter REFERENCE =
+            new Interpreter(COLUMNS.stream().map(ColumnReference::name).toList());
+
+    private final ScopeFixture fixture = new ScopeFixture(COLUMNS);
+    private final ExpressionScope scope = fixture.getScope();
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("seedCount", 30));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void evaluatesLikeTheReference(int seed) {
+        Random random = new Random(seed);
+        RandomExpressions generator = new RandomExpressions(random);
+        List<Expression> expressions = Stream.generate(() -> generator.drawExpression(
+                        random.nextInt(4) == 0 ? SqlType.BOOLEAN : generator.drawType(), random.nextInt(1, 4)))
+                .limit(200)
+                .toList();
+        List<ColumnReader> readers = expressions.stream().map(scope::bind).toList();
+        var evaluators = REFERENCE.bindExpressions(expressions);
+        for (int batch = 0; batch < 60; batch++) {
+            Object[][] rows = sendRandomBatch(random, generator);
+            for (int i = 0; i < readers.size(); i += random.nextInt(1, 3)) {
+                Vector actual = readers.get(i).read();
+                for (int row = 0; row < rows.length; row++) {
+                    assertThat(actual.getObject(row))
+                            .as("%s on %s", expressions.get(i), Arrays.asList(rows[row]))
+                            .isEqualTo(evaluators.get(i).evaluateRow(rows[row]));
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void selectsTrueRowsAndReportsErrors(int seed) {
+        Random random = new Random(seed);
+        RandomExpressions generator = new RandomExpressions(random);
+        Supplier<Expression> conditions = () -> generator.drawExpression(SqlType.BOOLEAN, 1 + seed % 2);
+        Set<ColumnReference> stringColumn = Set.of(findColumn(SqlType.VARCHAR));
+        List<Expression> predicates = Stream.concat(
+                        Stream.generate(conditions).limit(20),
+                        Stream.generate(conditions)
+                                .filter(condition ->
+                                        Expressions.collectColumns(condition).equals(stringColumn))
+                                .limit(70))
+                .toList();
+        Map<Integer, Object> outcomes = new HashMap<>();
+        List<RowSelector> selectors = predicates.stream()
+                .map(predicate -> scope.bindPredicate(predicate, outcomes::put))
+                .toList();
+        var evaluators = REFERENCE.bindExpressions(predicates);
+        for (int batch = 0; batch < 30; batch++) {
+            Object[][] rows = sendRandomBatch(random, generator);
+            for (int i = 0; i < selectors.size(); i++) {
+                outcomes.clear();
+                RowSelector.Selection selection = selectors.get(i).selectRows(rows.length);
+                for (int index = 0; index < selection.count(); index++) {
+                    outcomes.put(
+                            selection.count() == rows.length ? index : selection.rows()[index], true);
+                }
+                for (int row = 0; row < rows.length; row++) {
+                    assertThat(outcomes.getOrDefault(row, false))
+                            .as("%s", predicates.get(i))
+                            .isEqualTo(
+                                    Objects.requireNonNullElse(evaluators.get(i).evaluateRow(rows[row]), false));
+                }
+            }
+        }
+    }
+
+    @Test
+    void readsAColumnLazilyAndOncePerBatch() {
+        ColumnReader first = scope.bind(buildThreshold(findColumn(SqlType.BIGINT), 1));
+        ColumnReader second = scope.bind(buildThreshold(findColumn(SqlType.BIGINT), 2));
+        fixture.sendBatch(new Object[1][COLUMNS.size()]);
+        assertThat(fixture.getColumnReadCount()).isZero();
+        first.read();
+        second.read();
+        assertThat(fixture.getColumnReadCount()).isOne();
+        assertThat(scope.bind(buildThreshold(findColumn(SqlType.BIGINT), 1))).isSameAs(first);
+    }
+
+    @Test
+    void sharesGeneratedCodeAmongColumnsAndLiterals() {
+        Shape first = Fusion.translate(scope, buildThreshold(findColumn(SqlType.BIGINT), 100))
+                .shape();
+        Shape second = Fusion.translate(scope, buildThreshold(findColumn(SqlType.INT), 7))
+                .shape();
+        assertThat(LoopGenerator.getLoop(first)).isSameAs(LoopGenerator.getLoop(second));
+    }
+
+    @Test
+    void boundsTheDictionaryOfComputedStrings() {
+        ColumnReference text = new ColumnReference("text", SqlType.VARCHAR);
+        ScopeFixture strings = new ScopeFixture(List.of(text));
+        String suffix = "x".repeat(1 << 20);
+        ColumnReader reader = strings.getScope()
+                .bind(new Call(
+                        ScalarFunction.CONCAT, List.of(text, Literal.of(suffix, SqlType.VARCHAR)), SqlType.VARCHAR));
+        for (int batch = 0; batch < 80; batch++) {
+            String prefix = Integer.toString(batch % 50);
+            strings.sendBatch(new Object[] {prefix});
+            assertThat(reader.read().getObject(0)).isEqualTo(prefix + suffix);
+            assertThat(reader.read().getDictionary().size()).isLessThanOrEqualTo(33);
+        }
+    }
+
+    private Object[][] sendRandomBatch(Random random, RandomExpressions generator) {
+        double extremeProbability = random.nextBoolean() ? 0 : 0.2;
+        double nullProbability = random.nextInt(3) == 0 ? 0.15 : 0;
+        double errorProbability = random.nextInt(8) == 0 ? 0.1 : 0;
+        Object[][] rows = new Object[random.nextInt(1, random.nextBoolean() ? 3 : 20)][COLUMNS.size()];
+        for (Object[] row : rows) {
+            for (int column = 0; column < row.length; column++) {
+                if (random.nextDouble() < errorProbability) {
+                    row[column] = EvaluationError.values()[random.nextInt(EvaluationError.values().length)];
+                } else if (random.nextDouble() >= nullProbability) {
+                    row[column] = generator.drawValue(COLUMNS.get(column).type(), extremeProbability);
+                }
+            }
+        }
+        if (random.nextInt(4) == 0) {
+            fixture.replaceDictionaries();
+        }
+        fixture.sendBatch(rows);
+        return rows;
+    }
+
+    private static ColumnReference findColumn(SqlType type) {
+        return COLUMNS.stream()
+                .filter(column -> column.type().equals(type))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Call buildThreshold(ColumnReference column, long threshold) {
+        return new Call(ScalarFunction.GREATER, List.of(column, Literal.of(threshold, column.type())), SqlType.BOOLEAN);
+    }
+}

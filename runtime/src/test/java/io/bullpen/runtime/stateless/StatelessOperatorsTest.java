@@ -1,0 +1,101 @@
+package io.bullpen.runtime.stateless;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.expression.ScopeFixture;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatelessOperatorsTest {
+    private static final ColumnReference NAME = new ColumnReference("name", SqlType.VARCHAR);
+    private static final ColumnReference TIME = PhysicalOperator.TIME;
+    private static final ColumnReference APPENDED = new ColumnReference("appended", SqlType.BIGINT);
+
+    private final ScopeFixture input = new ScopeFixture(List.of(NAME, TIME));
+    private final List<ColumnReader> outputs = new ArrayList<>();
+    private final List<String> rows = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, false, b:20 a:10 a:10",
+        "1, true, c:null b:20 null:null a:10 a:10",
+        "2, false, b:20 a:10",
+        "2, true, c:null b:20 null:null a:10 a:null"
+    })
+    void joinsByValueAcrossDictionaries(int keyCount, boolean outer, String expected) {
+        List<Column> columns = Stream.of(NAME, TIME, APPENDED)
+                .map(column -> new Column(column.name(), column.type(), false))
+                .toList();
+        ReferenceTable table =
+                new ReferenceTable("names", columns, List.of(0, 1).subList(0, keyCount));
+        ReferenceRows contents = new ReferenceRows(Stream.<List<Object>>of(List.of("a", 1L, 10L), List.of("b", 2L, 20L))
+                .collect(Collectors.toMap(row -> row.subList(0, keyCount), row -> row)));
+        var join = new PhysicalOperator.LookupJoin(
+                table, List.<Expression>of(NAME, TIME).subList(0, keyCount), List.of("n", "t", "appended"), outer);
+        attachOperator(
+                new LookupJoinOperator(join, new LookupTable(table, contents), input.getScope(), this::collectRows),
+                APPENDED);
+
+        input.sendBatch(new Object[][] {{"c", 1L}, {"b", 2L}, {null, 1L}});
+        input.replaceDictionaries();
+        input.sendBatch(new Object[][] {{"a", 1L}, {"a", 2L}});
+
+        assertThat(String.join(" ", rows)).isEqualTo(expected);
+    }
+
+    @Test
+    void numbersRunsAcrossBatches() {
+        attachOperator(
+                new RowNumberOperator(
+                        new PhysicalOperator.RowNumber(List.of(NAME), APPENDED), input.getScope(), this::collectRows),
+                APPENDED);
+
+        input.sendBatch(new Object[][] {{null, 1L}, {null, 1L}, {"a", 1L}});
+        input.sendBatch(new Object[][] {{"a", 1L}, {"a", 2L}});
+
+        assertThat(rows).containsExactly("null:1", "null:2", "a:1", "a:2", "a:1");
+    }
+
+    @Test
+    void reportsARowWithSeveralErrorsOnce() {
+        List<String> errors = new ArrayList<>();
+        RowSelector selector = new ErrorFreeSelector(
+                List.of(NAME, TIME), input.getScope(), (row, error) -> errors.add(row + ":" + error));
+        attachOperator(new FilterOperator(input.getScope(), selector, this::collectRows), TIME);
+
+        input.sendBatch(
+                new Object[][] {{null, 1L}, {EvaluationError.INVALID_CAST, EvaluationError.OVERFLOW}, {"a", 2L}});
+
+        assertThat(rows).containsExactly("null:1", "a:2");
+        assertThat(errors).containsExactly("1:OVERFLOW");
+    }
+
+    private void attachOperator(Operator operator, ColumnReference secondColumn) {
+        outputs.add(operator.bindOutput(NAME));
+        outputs.add(operator.bindOutput(secondColumn));
+        input.getScope().addConsumer(operator);
+    }
+
+    private void collectRows(int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            rows.add(outputs.getFirst().read().getObject(row) + ":"
+                    + outputs.getLast().read().getObject(row));
+        }
+    }
+}
