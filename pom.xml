@@ -14,6 +14,7 @@
     <module>planner</module>
     <module>runtime</module>
     <module>environment</module>
+    <module>simulation</module>
     <module>exchange</module>
     <module>formats</module>
     <module>kafka</module>
@@ -88,6 +89,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-environment</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-simulation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,10 +1,15 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.physical.StandingQuery;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +79,42 @@ public record Catalog(
     /** Returns the stream called {@code name}, which must exist. */
     public StreamEntry getStream(String name) {
         return Objects.requireNonNull(streams.get(name), name);
+    }
+
+    /** Returns true if {@code generation} is the latest of its dataflow, and may write. */
+    public boolean isActive(int dataflowId, int generation) {
+        DataflowEntry dataflow = dataflows.get(dataflowId);
+        Generation latest = dataflow == null ? null : dataflow.generation();
+        return latest != null && latest.active() && latest.number() == generation;
+    }
+
+    public List<ReferenceEntry> listJoinedTables(List<StandingQuery> joiningQueries) {
+        Set<String> names = new TreeSet<>();
+        for (StandingQuery query : joiningQueries) {
+            for (LogicalNode node : query.plan().listNodes()) {
+                if (node instanceof LogicalNode.LookupJoin join) {
+                    names.add(join.table().name());
+                }
+            }
+        }
+        return names.stream()
+                .map(name -> Objects.requireNonNull(references.get(name), name))
+                .toList();
+    }
+
+    /** Returns the event times at which the plan of a dataflow, or a reference table that it joins, changes. */
+    public NavigableSet<Long> listCutTimes(int dataflowId) {
+        List<QueryEntry> entries = listQueries(dataflowId);
+        NavigableSet<Long> times = new TreeSet<>();
+        for (QueryEntry entry : entries) {
+            times.add(entry.query().startNanos());
+            times.add(entry.endNanos());
+        }
+        for (ReferenceEntry table :
+                listJoinedTables(entries.stream().map(QueryEntry::query).toList())) {
+            table.changes().forEach(change -> times.add(change.timeNanos()));
+        }
+        return times;
     }
 
     public List<QueryEntry> listQueries(int dataflowId) {

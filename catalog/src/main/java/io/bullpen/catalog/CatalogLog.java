@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the catalog partition. Apart from {@link #getCatalog}, its methods require the thread of its scope. */
+/** Follows the catalog partition. Any thread may read it, and the thread of its scope changes it. */
 public final class CatalogLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogLog.class);
     private static final Json JSON = new Json(CatalogChange.class, LogicalNode.class, Expression.class);

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Position;
 import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,15 @@ public record DataflowEntry(
         implements CatalogChange {
     public DataflowEntry withGeneration(Generation newGeneration) {
         return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, newGeneration, error);
+    }
+
+    /** Returns the successor of the current generation, not yet active. */
+    public Generation proposeGeneration() {
+        if (generation != null) {
+            return new Generation(generation.number() + 1, false, generation.tasks(), generation.recovery());
+        }
+        Checkpoint start = new Checkpoint(Position.atTime(startNanos), startPoints, List.of());
+        return new Generation(1, false, List.of(), new Generation.Recovery(0, start, List.of(), Map.of()));
     }
 
     public DataflowEntry withError(String newError) {

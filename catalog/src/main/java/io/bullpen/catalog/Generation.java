@@ -31,7 +31,17 @@ public record Generation(int number, boolean active, List<TaskSlot> tasks, Recov
             int generationNumber,
             Checkpoint checkpoint,
             List<OutputPosition> outputs,
-            Map<Integer, Long> sideOutputOffsets) {}
+            Map<Integer, Long> sideOutputOffsets) {
+        /** Returns a time above all committed output and state, or {@code Long.MIN_VALUE} if there is none. */
+        public long computeEarliestCutNanos() {
+            long stateNanos = checkpoint.taskStates().isEmpty()
+                    ? Long.MIN_VALUE
+                    : checkpoint.position().timeNanos() + 1;
+            return outputs.stream()
+                    .mapToLong(output -> output.position().timeNanos() + 1)
+                    .reduce(stateNanos, Math::max);
+        }
+    }
 
     /** Exactly the rows of one output of a query that are below {@code position} are committed. */
     public record OutputPosition(int queryId, int output, Position position) {}

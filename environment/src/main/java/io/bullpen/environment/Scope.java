@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The lifetime of one component on a scheduler, such as a task or a leader's term. Actions submitted through a scope
@@ -54,6 +55,12 @@ public final class Scope implements Scheduler, AutoCloseable {
             action.run();
             schedulePeriodically(periodMillis, action);
         });
+    }
+
+    /** Starts {@code attempt} after {@code delayMillis}, and again that long after each success or failure. */
+    public void repeatWithDelay(long delayMillis, Supplier<CompletableFuture<?>> attempt) {
+        Runnable repeat = () -> repeatWithDelay(delayMillis, attempt);
+        schedule(delayMillis, () -> whenDone(attempt.get(), _ -> repeat.run(), _ -> repeat.run()));
     }
 
     /** Passes the result of {@code future} to {@code action} in this scope, or fails the scope. */

@@ -1,0 +1,125 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Vector;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes source records and applies every rule that does not depend on the partition's watermark. */
+public final class RecordClassifier {
+    public static final String HEARTBEAT_HEADER = "bullpen.watermark";
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private final RowDecoder decoder;
+    private final int timeColumnIndex;
+    private final @Nullable SourcePartitioning partitioning;
+    private final boolean usesLogTimestamp;
+    private final long maxFutureSkewNanos;
+    private long timeNanos;
+    private long timeCapNanos = Long.MAX_VALUE;
+    private String detail = "";
+
+    /** What a record is. The last three kinds are rejected. */
+    public enum Kind {
+        ROW,
+        HEARTBEAT,
+        INVALID_RECORD,
+        WRONG_PARTITION,
+        FUTURE_TIMESTAMP;
+
+        /** Returns the {@code reason} of a rejected record. */
+        public String toReason() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    public RecordClassifier(StreamTable table) {
+        decoder = RowDecoder.create(table);
+        timeColumnIndex = table.timeColumnIndex();
+        partitioning = table.partitioning();
+        usesLogTimestamp = table.maxFutureSkewNanos() != null;
+        maxFutureSkewNanos = Objects.requireNonNullElse(table.maxFutureSkewNanos(), 0L);
+    }
+
+    /** Classifies the cursor's current record, and decodes its value into {@code row} of {@code columns}. */
+    public Kind classifyRecord(int partition, RecordCursor record, Vector[] columns, int row) {
+        if (record.getValueLength() < 0) {
+            return classifyHeartbeat(record);
+        }
+        String problem = decoder.decodeRow(
+                record.getValueArray(), record.getValueOffset(), record.getValueLength(), columns, row);
+        if (problem != null) {
+            return rejectRecord(Kind.INVALID_RECORD, problem);
+        }
+        Vector times = columns[timeColumnIndex];
+        if (times.getMark(row) != Vector.PRESENT) {
+            return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
+        }
+        if (partitioning != null
+                && partitioning.computePartition(columns[partitioning.columnIndex()], row) != partition) {
+            return rejectRecord(
+                    Kind.WRONG_PARTITION, "the 'partitioned-by' column does not hash to partition " + partition);
+        }
+        timeNanos = times.getWords()[row];
+        return checkLogTimestamp(record, Kind.ROW);
+    }
+
+    /** Returns the event time of the last row, or the watermark that the last heartbeat declares. */
+    public long getTimeNanos() {
+        return timeNanos;
+    }
+
+    /** Returns the largest event time by which the last row or heartbeat may advance the watermark. */
+    public long getTimeCapNanos() {
+        return timeCapNanos;
+    }
+
+    /** Returns why the last record was rejected. */
+    public String getDetail() {
+        return detail;
+    }
+
+    private Kind classifyHeartbeat(RecordCursor record) {
+        ByteSlice header = record.findHeader(HEARTBEAT_HEADER);
+        if (header == null) {
+            return rejectRecord(
+                    Kind.INVALID_RECORD, "the value is null and there is no " + HEARTBEAT_HEADER + " header");
+        }
+        try {
+            timeNanos = Duration.between(Instant.EPOCH, Instant.parse(header.decodeUtf8()))
+                    .toNanos();
+        } catch (DateTimeException | ArithmeticException _) {
+            return rejectRecord(
+                    Kind.INVALID_RECORD, "the " + HEARTBEAT_HEADER + " header is not an ISO-8601 timestamp");
+        }
+        return checkLogTimestamp(record, Kind.HEARTBEAT);
+    }
+
+    private Kind checkLogTimestamp(RecordCursor record, Kind kind) {
+        if (!usesLogTimestamp) {
+            return kind;
+        }
+        long logNanos =
+                Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
+        if (timeNanos > logNanos && timeNanos - logNanos > maxFutureSkewNanos) {
+            return rejectRecord(
+                    Kind.FUTURE_TIMESTAMP,
+                    "the time is more than 'max-future-skew' after the record's timestamp "
+                            + Instant.ofEpochMilli(record.getTimestampMillis()));
+        }
+        timeCapNanos = logNanos + NANOS_PER_MILLI;
+        return kind;
+    }
+
+    private Kind rejectRecord(Kind kind, String problem) {
+        detail = problem;
+        return kind;
+    }
+}

@@ -1,0 +1,45 @@
+# Steps from a sequencer, in place of a frontier per channel
+
+## Problem
+
+An exchange must hand an operator the rows of a key in event order, in bounded memory, without deadlock. The starting
+design gave each channel its own frontier and credits. Writing down what a receiver then needs showed four mechanisms:
+
+1. A merge that consumes part of a message and keeps the rest, because senders have different frontiers.
+2. Reserved credit per channel, so that the slowest sender can always send.
+3. A position on every encoded output row, so that a restarted writer can drop the committed ones.
+4. A two-round agreement among all readers for each cut, including each checkpoint.
+
+## Options
+
+**Frontier per channel.** Readers release at their own watermark. It has the lowest latency, by one network round trip,
+and no central role.
+
+**Steps.** One task collects every reader's limit and announces a common boundary. Only final results are committed,
+and nothing is final above the table watermark, so releasing earlier gains no commit latency beyond overlapping the
+transfer. With a common boundary:
+
+1. A stage consumes whole messages, and merging is a sort of one step's rows.
+2. One credit counter bounds all channels. Rows that wait for a stalled partition wait in one place, the reader.
+3. A writer commits whole steps. After a restart the sequencer ends a step at each committed position, so duplicates
+   are dropped a step at a time, and encoded rows are opaque bytes.
+4. A checkpoint is a flag on a step. A statement holds one task for one round trip.
+
+## Decision
+
+Steps, with three in flight so that one slow task does not idle the others. The choice was made on these arguments; the
+per-channel design was not built, so there is no measurement between the two.
+
+The known costs: a step adds half its interval to the mean latency; task 0 handles a few messages per task and step; and
+a failure restarts every task, because survivors cannot run ahead of a task that is replaying.
+
+## Details that were not obvious
+
+- **Bounding a step without sorting.** A reader does not sort its buffer. It keeps the position of every 512th row in an
+  ordered set, and the k-th sample is the limit for 512k rows.
+- **Stale limits make tiny steps.** If reader A offers 100 and B offers 101, the step ends at 100, and B's old offer would
+  end the next one at 101. The sequencer therefore waits until every limit accounts for the last step.
+- **A fixed row budget cannot bound memory.** `firehose.sql` emits more than 20 times the rows per event of
+  `standard.sql`. The budget starts at 1/32 of its maximum and follows the bytes that full steps produced.
+- **Equal timestamps.** A boundary is a (time, partition, offset) position, so a step can end inside a timestamp. A
+  `RANGE` frame includes the later rows of its timestamp, so a plan with one takes whole timestamps.

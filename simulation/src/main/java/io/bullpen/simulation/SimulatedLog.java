@@ -1,0 +1,162 @@
+package io.bullpen.simulation;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.TopicDescription;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The broker side of the log. Like Kafka, it decides a transaction first and writes the markers later, one partition
+ * at a time, and it aborts a transaction that stays open too long.
+ */
+public final class SimulatedLog {
+    private static final int TRANSACTION_TIMEOUT_MILLIS = 15_000;
+
+    private final Simulator simulator;
+    private final Map<String, Topic> topics = new HashMap<>();
+    private final Map<String, Producer> producers = new HashMap<>();
+    private int maxMarkerDelayMillis = 20;
+    private double failureProbability;
+    private long nextId;
+
+    private record Topic(String id, List<SimulatedPartition> partitions) {}
+
+    public SimulatedLog(Simulator simulator) {
+        this.simulator = simulator;
+    }
+
+    /** Returns a client whose requests and callbacks stop when {@code process} does. */
+    public LogService connect(SimulatedProcess process) {
+        return new SimulatedLogClient(simulator, this, process);
+    }
+
+    public void setMaxMarkerDelayMillis(int maxMarkerDelayMillis) {
+        this.maxMarkerDelayMillis = maxMarkerDelayMillis;
+    }
+
+    /** Sets the probability that a request takes effect but reports a failure. */
+    public void setFailureProbability(double failureProbability) {
+        this.failureProbability = failureProbability;
+    }
+
+    /** Creates a topic, or adds partitions to it. */
+    public void ensureTopic(String name, int partitionCount) {
+        Topic topic = topics.computeIfAbsent(name, _ -> new Topic("topic-" + nextId++, new ArrayList<>()));
+        while (topic.partitions().size() < partitionCount) {
+            topic.partitions().add(new SimulatedPartition());
+        }
+    }
+
+    public void deleteTopic(String name) {
+        topics.remove(name);
+    }
+
+    /** Appends a record outside a transaction, with the current time as its timestamp. */
+    public void appendRecord(
+            LogPartition partition,
+            @Nullable ByteSlice key,
+            @Nullable ByteSlice value,
+            Map<String, ByteSlice> headers) {
+        getPartition(partition)
+                .appendEntry(new SimulatedPartition.Entry(simulator.getEpochMillis(), key, value, headers));
+    }
+
+    boolean drawFailure() {
+        return simulator.getRandom().nextDouble() < failureProbability;
+    }
+
+    Optional<TopicDescription> describeTopic(String name) {
+        return Optional.ofNullable(topics.get(name))
+                .map(topic ->
+                        new TopicDescription(topic.id(), topic.partitions().size(), true));
+    }
+
+    List<SimulatedPartition> getPartitions(String name) {
+        Topic topic = topics.get(name);
+        if (topic == null) {
+            throw new LogException(LogException.Reason.DATA_MISSING, "topic " + name + " does not exist", null);
+        }
+        return topic.partitions();
+    }
+
+    SimulatedPartition getPartition(LogPartition partition) {
+        return getPartitions(partition.topic()).get(partition.index());
+    }
+
+    /** Fences the current producer of {@code transactionalId}, and returns its successor. */
+    Producer replaceProducer(String transactionalId) {
+        Producer producer = new Producer(transactionalId);
+        Producer predecessor = producers.put(transactionalId, producer);
+        if (predecessor != null) {
+            predecessor.fence();
+        }
+        return producer;
+    }
+
+    /** One epoch of a transactional ID. */
+    final class Producer {
+        private final String transactionalId;
+        private final Set<SimulatedPartition> openPartitions = new LinkedHashSet<>();
+        private long transactionId = nextId++;
+        private boolean fenced;
+
+        Producer(String transactionalId) {
+            this.transactionalId = transactionalId;
+        }
+
+        OffsetRange appendChunk(RecordChunk chunk) {
+            requireCurrentEpoch();
+            if (openPartitions.isEmpty()) {
+                long startedId = transactionId;
+                simulator.schedule(TRANSACTION_TIMEOUT_MILLIS, () -> {
+                    if (transactionId == startedId) {
+                        fence();
+                    }
+                });
+            }
+            SimulatedPartition partition = getPartition(chunk.partition());
+            openPartitions.add(partition);
+            long firstOffset = partition.getOffsets().end();
+            partition.appendRecords(transactionId, simulator.getEpochMillis(), chunk.records());
+            return new OffsetRange(firstOffset, partition.getOffsets().end());
+        }
+
+        void commitTransaction() {
+            requireCurrentEpoch();
+            endTransaction(/* committed= */ true);
+        }
+
+        private void fence() {
+            fenced = true;
+            endTransaction(/* committed= */ false);
+        }
+
+        private void endTransaction(boolean committed) {
+            long endedId = transactionId;
+            for (SimulatedPartition partition : openPartitions) {
+                simulator.scheduleAt(
+                        simulator.drawTimeMicros(maxMarkerDelayMillis),
+                        () -> partition.appendMarker(endedId, committed));
+            }
+            openPartitions.clear();
+            transactionId = nextId++;
+        }
+
+        private void requireCurrentEpoch() {
+            if (fenced) {
+                throw new LogException(LogException.Reason.FENCED, transactionalId + " has been fenced", null);
+            }
+        }
+    }
+}

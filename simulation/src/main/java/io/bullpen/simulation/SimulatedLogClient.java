@@ -1,0 +1,193 @@
+package io.bullpen.simulation;
+
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.TopicDescription;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One process's connection to a {@link SimulatedLog}. Each request and each response takes a random time. */
+final class SimulatedLogClient implements LogService {
+    private static final int MAX_DELAY_MILLIS = 40;
+
+    private final Simulator simulator;
+    private final SimulatedLog log;
+    private final SimulatedProcess process;
+
+    SimulatedLogClient(Simulator simulator, SimulatedLog log, SimulatedProcess process) {
+        this.simulator = simulator;
+        this.log = log;
+        this.process = process;
+    }
+
+    @Override
+    public CompletableFuture<Void> createTopic(String topic, int partitionCount, Map<String, String> configuration) {
+        return sendCommand(() -> log.ensureTopic(topic, log.describeTopic(topic).isPresent() ? 0 : partitionCount));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTopic(String topic) {
+        return sendCommand(() -> log.deleteTopic(topic));
+    }
+
+    @Override
+    public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
+        return sendRequest(() -> log.describeTopic(topic));
+    }
+
+    @Override
+    public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
+        return sendRequest(() -> log.getPartitions(topic).stream()
+                .map(SimulatedPartition::getOffsets)
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteRecords(LogPartition partition, long offset) {
+        return sendCommand(() -> log.getPartition(partition).deleteRecords(offset));
+    }
+
+    @Override
+    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
+        return CompletableFuture.allOf(transactionalIds.stream()
+                .map(id -> sendRequest(() -> log.replaceProducer(id)))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public LogReader openReader() {
+        return new Reader();
+    }
+
+    @Override
+    public CompletableFuture<LogWriter> openWriter(String transactionalId) {
+        return sendRequest(() -> new Writer(log.replaceProducer(transactionalId)));
+    }
+
+    @Override
+    public void close() {}
+
+    private CompletableFuture<Void> sendCommand(Runnable command) {
+        return CompletableFuture.allOf(sendRequest(() -> {
+            command.run();
+            return command;
+        }));
+    }
+
+    /** The request leaves when the process runs, and then takes effect even if the process no longer does. */
+    private <T> CompletableFuture<T> sendRequest(Supplier<T> request) {
+        CompletableFuture<T> response = new CompletableFuture<>();
+        process.scheduleAt(
+                simulator.drawTimeMicros(1),
+                () -> simulator.scheduleAt(simulator.drawTimeMicros(MAX_DELAY_MILLIS), () -> {
+                    long responseMicros = simulator.drawTimeMicros(MAX_DELAY_MILLIS);
+                    try {
+                        T result = executeRequest(request);
+                        process.scheduleAt(responseMicros, () -> response.complete(result));
+                    } catch (LogException failure) {
+                        process.scheduleAt(responseMicros, () -> response.completeExceptionally(failure));
+                    }
+                }));
+        return response;
+    }
+
+    private <T> T executeRequest(Supplier<T> request) {
+        if (!process.reachesLog()) {
+            throw new LogException(LogException.Reason.UNAVAILABLE, "the log is unreachable", null);
+        }
+        T result = request.get();
+        if (log.drawFailure()) {
+            throw new LogException(LogException.Reason.UNAVAILABLE, "the response was lost", null);
+        }
+        return result;
+    }
+
+    private final class Reader implements LogReader {
+        @Override
+        public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
+            CompletableFuture<Void> available = new CompletableFuture<>();
+            pollUntilAvailable(requests, simulator.getElapsedMillis() + maxWaitMillis, available);
+            return available.thenCompose(_ ->
+                    sendRequest(() -> requests.stream().map(this::readRecords).toList()));
+        }
+
+        @Override
+        public void close() {}
+
+        private void pollUntilAvailable(
+                List<PartitionFetch> requests, long deadlineMillis, CompletableFuture<Void> available) {
+            if (simulator.getElapsedMillis() >= deadlineMillis
+                    || requests.stream().anyMatch(this::canAnswer)) {
+                available.complete(null);
+            } else {
+                simulator.schedule(
+                        simulator.getRandom().nextInt(1, 80),
+                        () -> pollUntilAvailable(requests, deadlineMillis, available));
+            }
+        }
+
+        private boolean canAnswer(PartitionFetch request) {
+            return !exists(request)
+                    || request.offset() < log.getPartition(request.partition()).getLastStableOffset();
+        }
+
+        private boolean exists(PartitionFetch request) {
+            return log.describeTopic(request.partition().topic())
+                    .filter(topic -> request.topicId() == null || topic.id().equals(request.topicId()))
+                    .map(_ -> log.getPartition(request.partition()).getOffsets())
+                    .filter(offsets -> offsets.start() <= request.offset() && request.offset() <= offsets.end())
+                    .isPresent();
+        }
+
+        private FetchedRecords readRecords(PartitionFetch request) {
+            if (!exists(request)) {
+                throw new LogException(
+                        LogException.Reason.DATA_MISSING,
+                        "offset %d of %s does not exist".formatted(request.offset(), request.partition()),
+                        null);
+            }
+            int maxRecords = 1 + simulator.getRandom().nextInt(1 + request.maxBytes() / 64);
+            return log.getPartition(request.partition()).readRecords(request.offset(), maxRecords);
+        }
+    }
+
+    private final class Writer implements LogWriter {
+        private final SimulatedLog.Producer producer;
+
+        Writer(SimulatedLog.Producer producer) {
+            this.producer = producer;
+        }
+
+        @Override
+        public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
+            return sendRequest(() -> appendChunks(chunks))
+                    .thenCompose(
+                            offsets -> sendCommand(producer::commitTransaction).thenApply(_ -> offsets));
+        }
+
+        @Override
+        public void close() {}
+
+        private Map<LogPartition, OffsetRange> appendChunks(List<RecordChunk> chunks) {
+            Map<LogPartition, OffsetRange> offsets = new HashMap<>();
+            for (RecordChunk chunk : chunks) {
+                offsets.merge(
+                        chunk.partition(),
+                        producer.appendChunk(chunk),
+                        (first, last) -> new OffsetRange(first.start(), last.end()));
+            }
+            return offsets;
+        }
+    }
+}

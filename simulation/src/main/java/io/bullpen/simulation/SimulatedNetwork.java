@@ -1,0 +1,97 @@
+package io.bullpen.simulation;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.environment.Transport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Ordered links between processes. A link can be cut in one direction, which loses its messages. */
+public final class SimulatedNetwork {
+    private static final int MAX_DELAY_MILLIS = 30;
+    private static final int LINK_TIMEOUT_MILLIS = 3000;
+
+    private final Simulator simulator;
+    private final Map<String, Endpoint> endpoints = new HashMap<>();
+    private final Map<List<String>, Link> links = new HashMap<>();
+
+    private static final class Link {
+        long lastArrivalMicros;
+        long cutUntilMillis;
+    }
+
+    public SimulatedNetwork(Simulator simulator) {
+        this.simulator = simulator;
+    }
+
+    /** Returns a transport that replaces any earlier one at {@code address} when it starts. */
+    public Transport createTransport(SimulatedProcess process, String address) {
+        return new Endpoint(process, address);
+    }
+
+    public void cutLink(String sender, String receiver, long durationMillis) {
+        getLink(sender, receiver).cutUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    private Link getLink(String sender, String receiver) {
+        return links.computeIfAbsent(List.of(sender, receiver), _ -> new Link());
+    }
+
+    private final class Endpoint implements Transport {
+        private final SimulatedProcess process;
+        private final String address;
+        private final Set<String> failingPeers = new HashSet<>();
+        private @Nullable Listener listener;
+
+        Endpoint(SimulatedProcess process, String address) {
+            this.process = process;
+            this.address = address;
+        }
+
+        @Override
+        public String getAddress() {
+            return address;
+        }
+
+        @Override
+        public void start(Listener newListener) {
+            listener = newListener;
+            endpoints.put(address, this);
+        }
+
+        @Override
+        public void send(String peer, List<ByteSlice> parts) {
+            Link link = getLink(address, peer);
+            Endpoint receiver = endpoints.get(peer);
+            if (receiver == null || !receiver.process.isAlive() || simulator.getElapsedMillis() < link.cutUntilMillis) {
+                reportLoss(peer);
+                return;
+            }
+            ByteWriter message = new ByteWriter();
+            parts.forEach(part -> message.writeBytes(part.array(), part.offset(), part.length()));
+            link.lastArrivalMicros = Math.max(link.lastArrivalMicros, simulator.drawTimeMicros(MAX_DELAY_MILLIS));
+            receiver.process.scheduleAt(
+                    link.lastArrivalMicros,
+                    () -> Objects.requireNonNull(receiver.listener).onMessage(message.toSlice()));
+        }
+
+        @Override
+        public void close() {
+            endpoints.remove(address, this);
+        }
+
+        private void reportLoss(String peer) {
+            if (failingPeers.add(peer)) {
+                process.createThread().schedule(simulator.getRandom().nextInt(LINK_TIMEOUT_MILLIS), () -> {
+                    failingPeers.remove(peer);
+                    Objects.requireNonNull(listener).onLinkFailure(peer);
+                });
+            }
+        }
+    }
+}

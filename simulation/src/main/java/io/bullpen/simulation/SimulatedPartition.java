@@ -1,0 +1,136 @@
+package io.bullpen.simulation;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One partition with Kafka's visibility rules: readers stop at the first record of a transaction without a marker. */
+final class SimulatedPartition {
+    /** The entry at each offset; null for a transaction marker or an aborted record. */
+    private final List<@Nullable Entry> entries = new ArrayList<>();
+
+    private final Map<Long, List<Integer>> offsetsByOpenTransaction = new LinkedHashMap<>();
+    private int startOffset;
+
+    record Entry(
+            long timestampMillis,
+            @Nullable ByteSlice key,
+            @Nullable ByteSlice value,
+            Map<String, ByteSlice> headers) {}
+
+    OffsetRange getOffsets() {
+        return new OffsetRange(startOffset, entries.size());
+    }
+
+    void appendEntry(Entry entry) {
+        entries.add(entry);
+    }
+
+    void appendRecords(long transactionId, long timestampMillis, ByteSlice records) {
+        ByteReader source = new ByteReader(records);
+        while (source.getRemaining() > 0) {
+            ByteReader body = new ByteReader(source.readBytes(source.readInt()));
+            offsetsByOpenTransaction
+                    .computeIfAbsent(transactionId, _ -> new ArrayList<>())
+                    .add(entries.size());
+            entries.add(new Entry(timestampMillis, readField(body), readField(body), Map.of()));
+        }
+    }
+
+    void appendMarker(long transactionId, boolean committed) {
+        List<Integer> offsets = offsetsByOpenTransaction.remove(transactionId);
+        if (offsets != null && !committed) {
+            offsets.forEach(offset -> entries.set(offset, null));
+        }
+        entries.add(null);
+    }
+
+    void deleteRecords(long offset) {
+        startOffset = Math.clamp(offset, startOffset, entries.size());
+    }
+
+    int getLastStableOffset() {
+        return offsetsByOpenTransaction.values().stream()
+                .mapToInt(List::getFirst)
+                .min()
+                .orElse(entries.size());
+    }
+
+    FetchedRecords readRecords(long offset, int maxRecords) {
+        int nextOffset = (int) Math.max(offset, Math.min(offset + maxRecords, getLastStableOffset()));
+        return new FetchedRecords(new Cursor((int) offset, nextOffset), nextOffset, entries.size());
+    }
+
+    private static @Nullable ByteSlice readField(ByteReader body) {
+        int length = body.readVarintAsInt();
+        return length < 0 ? null : ByteSlice.of(body.readBytes(length).copyBytes());
+    }
+
+    private final class Cursor implements RecordCursor {
+        private final int endOffset;
+        private int offset;
+
+        Cursor(int firstOffset, int endOffset) {
+            this.offset = firstOffset - 1;
+            this.endOffset = endOffset;
+        }
+
+        @Override
+        public boolean advance() {
+            do {
+                offset++;
+            } while (offset < endOffset && entries.get(offset) == null);
+            return offset < endOffset;
+        }
+
+        @Override
+        public long getOffset() {
+            return offset;
+        }
+
+        @Override
+        public long getTimestampMillis() {
+            return getEntry().timestampMillis();
+        }
+
+        @Override
+        public byte[] getValueArray() {
+            return Objects.requireNonNullElse(getEntry().value(), ByteSlice.EMPTY)
+                    .array();
+        }
+
+        @Override
+        public int getValueOffset() {
+            return Objects.requireNonNullElse(getEntry().value(), ByteSlice.EMPTY)
+                    .offset();
+        }
+
+        @Override
+        public int getValueLength() {
+            ByteSlice value = getEntry().value();
+            return value == null ? -1 : value.length();
+        }
+
+        @Override
+        public @Nullable ByteSlice getKey() {
+            return getEntry().key();
+        }
+
+        @Override
+        public @Nullable ByteSlice findHeader(String name) {
+            return getEntry().headers().get(name);
+        }
+
+        private Entry getEntry() {
+            return Objects.requireNonNull(entries.get(offset));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.bullpen.simulation;
+
+import io.bullpen.environment.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A process whose threads all stop while it is paused, and for good when it is killed. */
+public final class SimulatedProcess {
+    private static final int MAX_THREAD_DELAY_MILLIS = 5;
+
+    private final Simulator simulator;
+    private final List<Runnable> suspendedActions = new ArrayList<>();
+    private boolean alive = true;
+    private int pauseCount;
+    private long disconnectedUntilMillis;
+
+    public SimulatedProcess(Simulator simulator) {
+        this.simulator = simulator;
+    }
+
+    public Scheduler createThread() {
+        return new SimulatedThread();
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    public void kill() {
+        alive = false;
+    }
+
+    public void pause(long durationMillis) {
+        pauseCount++;
+        simulator.schedule(durationMillis, () -> {
+            pauseCount--;
+            List<Runnable> resumed = List.copyOf(suspendedActions);
+            suspendedActions.clear();
+            resumed.forEach(this::runAction);
+        });
+    }
+
+    /** Makes this process's requests to the log fail for a time. */
+    public void disconnectLog(long durationMillis) {
+        disconnectedUntilMillis = Math.max(disconnectedUntilMillis, simulator.getElapsedMillis() + durationMillis);
+    }
+
+    boolean reachesLog() {
+        return simulator.getElapsedMillis() >= disconnectedUntilMillis;
+    }
+
+    void scheduleAt(long timeMicros, Runnable action) {
+        simulator.scheduleAt(timeMicros, () -> runAction(action));
+    }
+
+    private void runAction(Runnable action) {
+        if (pauseCount > 0) {
+            suspendedActions.add(action);
+        } else if (alive) {
+            action.run();
+        }
+    }
+
+    private final class SimulatedThread implements Scheduler {
+        private long lastActionMicros;
+
+        @Override
+        public long getEpochMillis() {
+            return simulator.getEpochMillis();
+        }
+
+        @Override
+        public long getElapsedMillis() {
+            return simulator.getElapsedMillis();
+        }
+
+        @Override
+        public void execute(Runnable action) {
+            lastActionMicros = Math.max(lastActionMicros, simulator.drawTimeMicros(MAX_THREAD_DELAY_MILLIS));
+            scheduleAt(lastActionMicros, action);
+        }
+
+        @Override
+        public void schedule(long delayMillis, Runnable action) {
+            simulator.schedule(delayMillis, () -> runAction(action));
+        }
+    }
+}
