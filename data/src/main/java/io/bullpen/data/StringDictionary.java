@@ -32,6 +32,16 @@ public final class StringDictionary {
     /** Returns the code of the given bytes, and adds them if they are new. */
     public int intern(byte[] source, int offset, int length) {
         long hash = Hashing.hashBytes(source, offset, length);
+        int code = findCode(source, offset, length, hash);
+        return code >= 0 ? code : addEntry(source, offset, length, hash);
+    }
+
+    /** Returns the code of the given bytes, or -1 if they are absent. */
+    public int findCode(byte[] source, int offset, int length) {
+        return findCode(source, offset, length, Hashing.hashBytes(source, offset, length));
+    }
+
+    private int findCode(byte[] source, int offset, int length, long hash) {
         int mask = slots.length - 1;
         for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
             int code = slots[slot] - 1;
@@ -39,7 +49,7 @@ public final class StringDictionary {
                 return code;
             }
         }
-        return addEntry(source, offset, length, hash);
+        return -1;
     }
 
     /** Compares an entry whose hash matches. The hash is injective on strings of one length below a word. */

@@ -6,6 +6,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +73,7 @@ final class AvroRowDecoder implements RowDecoder {
     }
 
     private long readDouble(byte[] source) throws InvalidRecordException {
-        long bits = ByteReader.getLong(source, skipBytes(Double.BYTES));
-        if (!Double.isFinite(Double.longBitsToDouble(bits))) {
-            throw InvalidRecordException.ofRange(Double.longBitsToDouble(bits), SqlType.DOUBLE);
-        }
-        return bits;
+        return ColumnDomain.convertDouble(Double.longBitsToDouble(ByteReader.getLong(source, skipBytes(Double.BYTES))));
     }
 
     private int readString(byte[] source, StringDictionary dictionary) throws InvalidRecordException {
@@ -102,7 +99,12 @@ final class AvroRowDecoder implements RowDecoder {
             long value = domain.checkRange(Long.reverseBytes(bytes) >> (Long.SIZE - Byte.SIZE * length));
             target.setWide(row, value >> 63, value);
         } else if (length <= MAX_DECIMAL_BYTES) {
-            domain.storeUnscaled(new BigInteger(source, start, length), target, row);
+            ColumnDomain.storeDecimal(
+                    new BigDecimal(
+                            new BigInteger(source, start, length),
+                            target.getType().scale()),
+                    target,
+                    row);
         } else {
             throw InvalidRecordException.ofRange("a value of " + length + " bytes", target.getType());
         }

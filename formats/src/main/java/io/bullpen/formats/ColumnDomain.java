@@ -1,11 +1,12 @@
 package io.bullpen.formats;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import java.math.BigDecimal;
-import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.Instant;
 
 /** The values that a source column accepts, in any format. */
@@ -37,8 +38,8 @@ final class ColumnDomain {
         if (kind == TypeKind.TIMESTAMP) {
             minimum = Math.ceilDiv(FIRST_SECOND * NANOS_PER_SECOND, epochUnitNanos);
             maximum = (END_SECOND * NANOS_PER_SECOND - 1) / epochUnitNanos;
-        } else if (kind == TypeKind.DECIMAL && precision <= Digits.MAX_EXPONENT) {
-            maximum = Digits.getPowerOfTen(precision) - 1;
+        } else if (kind == TypeKind.DECIMAL && precision <= Decimals.MAX_WORD_DIGITS) {
+            maximum = Decimals.getPowerOfTen(precision) - 1;
             minimum = -maximum;
         } else {
             maximum = kind == TypeKind.INT ? Integer.MAX_VALUE : Long.MAX_VALUE;
@@ -48,7 +49,7 @@ final class ColumnDomain {
 
     /** Returns the distance between adjacent values of a TIMESTAMP type, or 1 for another type. */
     static long getResolutionNanos(SqlType type) {
-        return type.kind() == TypeKind.TIMESTAMP ? Digits.getPowerOfTen(9 - type.precision()) : 1;
+        return type.kind() == TypeKind.TIMESTAMP ? Decimals.getPowerOfTen(9 - type.precision()) : 1;
     }
 
     long checkRange(long value) throws InvalidRecordException {
@@ -59,15 +60,26 @@ final class ColumnDomain {
         return value;
     }
 
-    /** Stores an integer or an unscaled decimal that may exceed a word. */
-    void storeUnscaled(BigInteger value, Vector target, int row) throws InvalidRecordException {
-        BigDecimal scaled = new BigDecimal(value, column.type().scale());
-        if (value.bitLength() < Long.SIZE) {
-            checkRange(value.longValue());
-        } else if (scaled.precision() > column.type().precision()) {
-            throw InvalidRecordException.ofRange(scaled, column.type());
+    /** Stores {@code value}, rounded half up. Checks its magnitude first, because rescaling 1e999999999 takes minutes. */
+    static void storeDecimal(BigDecimal value, Vector target, int row) throws InvalidRecordException {
+        SqlType type = target.getType();
+        long digitCount = value.signum() == 0 ? -1 : (long) value.precision() - value.scale() + type.scale();
+        if (digitCount <= type.precision()) {
+            BigDecimal rounded = digitCount < 0 ? BigDecimal.ZERO : value.setScale(type.scale(), RoundingMode.HALF_UP);
+            if (rounded.precision() <= type.precision()) {
+                target.setObject(row, rounded);
+                return;
+            }
         }
-        target.setObject(row, scaled);
+        throw InvalidRecordException.ofRange(value, type);
+    }
+
+    /** Returns the word of a finite double. Negative zero becomes zero, so that equal values have equal bits. */
+    static long convertDouble(double value) throws InvalidRecordException {
+        if (!Double.isFinite(value)) {
+            throw InvalidRecordException.ofRange(value, SqlType.DOUBLE);
+        }
+        return Double.doubleToRawLongBits(value + 0.0);
     }
 
     long convertEpoch(long epoch) throws InvalidRecordException {

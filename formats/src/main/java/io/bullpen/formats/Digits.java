@@ -1,28 +1,35 @@
 package io.bullpen.formats;
 
 import io.bullpen.data.ByteWriter;
-import java.util.stream.LongStream;
+import io.bullpen.data.Decimals;
 
-/** Writes decimal digits eight at a time. A write may change up to 7 bytes after the index that it returns. */
+/** Converts decimal digits eight at a time. A write may change up to 7 bytes after the index that it returns. */
 final class Digits {
-    /** The exponent of the largest power of ten that fits a word. */
-    static final int MAX_EXPONENT = 18;
 
-    private static final long[] POWERS_OF_TEN =
-            LongStream.iterate(1, power -> power * 10).limit(MAX_EXPONENT + 1).toArray();
     private static final long GROUP = 100_000_000;
 
     private Digits() {}
 
-    static long getPowerOfTen(int exponent) {
-        return POWERS_OF_TEN[exponent];
+    /** Returns how many of the low bytes of {@code word} are ASCII digits. */
+    static int countLeadingDigits(long word) {
+        long values = word ^ (Utf8.LOW_BITS * '0');
+        return Long.numberOfTrailingZeros(((values + Utf8.LOW_BITS * (0x80 - 10)) | values) & Utf8.HIGH_BITS) >>> 3;
+    }
+
+    /** Returns the value of the 1 to 8 digits in the low bytes of {@code word}, merging adjacent lanes three times. */
+    static long parseLeadingDigits(long word, int digitCount) {
+        long digits = (word & 0x0F0F0F0F0F0F0F0FL) << (Long.SIZE - Byte.SIZE * digitCount);
+        long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+        long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+        return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
     }
 
     /** Writes a non-negative value without leading zeros, and returns the index after it. */
     static int putNumber(byte[] target, int index, long value) {
         // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
         int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233) >>> 12;
-        return putPadded(target, index, value, estimate + (int) ((POWERS_OF_TEN[estimate] - 1 - (value | 1)) >>> 63));
+        return putPadded(
+                target, index, value, estimate + (int) ((Decimals.getPowerOfTen(estimate) - 1 - (value | 1)) >>> 63));
     }
 
     /** Writes a non-negative value below {@code 10^width} as {@code width} digits, and returns the index after it. */

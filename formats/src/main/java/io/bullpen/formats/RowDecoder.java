@@ -9,7 +9,7 @@ public interface RowDecoder {
     static RowDecoder create(StreamTable table) {
         return switch (table.format()) {
             case AVRO -> new AvroRowDecoder(table.columns());
-            case JSON -> throw new UnsupportedOperationException("JSON input is not implemented");
+            case JSON -> new JsonRowDecoder(table);
         };
     }
 

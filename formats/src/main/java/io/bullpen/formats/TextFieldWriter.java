@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
+import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
@@ -94,9 +95,9 @@ final class TextFieldWriter extends FieldWriter {
             return Digits.putNumber(target, start, magnitude);
         }
         long integer = 0;
-        if (scale <= Digits.MAX_EXPONENT) {
-            integer = magnitude / Digits.getPowerOfTen(scale);
-            magnitude -= integer * Digits.getPowerOfTen(scale);
+        if (scale <= Decimals.MAX_WORD_DIGITS) {
+            integer = magnitude / Decimals.getPowerOfTen(scale);
+            magnitude -= integer * Decimals.getPowerOfTen(scale);
         }
         int point = Digits.putNumber(target, start, integer);
         target[point] = '.';

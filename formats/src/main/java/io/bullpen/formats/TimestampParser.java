@@ -1,0 +1,132 @@
+package io.bullpen.formats;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Decimals;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+
+/** Parses {@code yyyy-MM-dd[(T| )HH:mm[:ss[.fffffffff]][Z|+HH:mm|-HH:mm]]}, and keeps the last date's value. */
+final class TimestampParser {
+    private static final int DATE_LENGTH = "yyyy-MM-dd".length();
+    private static final int MAX_FRACTION_DIGITS = 9;
+    private static final int MAX_OFFSET_SECONDS = ZoneOffset.MAX.getTotalSeconds();
+    private static final int MAX_QUOTED_BYTES = 64;
+    private static final int SECONDS_PER_DAY = 86_400;
+
+    private final byte[] cachedDate = LocalDate.EPOCH.toString().getBytes(StandardCharsets.US_ASCII);
+    private long cachedEpochDay;
+    private int start;
+    private int index;
+    private int end;
+
+    /** Returns true if the text has both hyphens of a date, which no number has. */
+    static boolean startsWithDate(byte[] text, int start, int end) {
+        return end - start >= DATE_LENGTH && text[start + 4] == '-' && text[start + 7] == '-';
+    }
+
+    long parseTimestamp(byte[] text, int textStart, int textEnd, ColumnDomain domain) throws InvalidRecordException {
+        start = textStart;
+        end = textEnd;
+        long second = readDate(text) * SECONDS_PER_DAY;
+        int nanoOfSecond = 0;
+        if (trySkip(text, 'T') || trySkip(text, ' ')) {
+            second += readHoursAndMinutes(text);
+            if (trySkip(text, ':')) {
+                second += readTwoDigits(text, 59);
+                nanoOfSecond = trySkip(text, '.') ? readFraction(text) : 0;
+            }
+            if (index < end && !trySkip(text, 'Z')) {
+                second -= readOffset(text);
+            }
+        }
+        checkSyntax(index == end, text);
+        return domain.convertInstant(second, nanoOfSecond);
+    }
+
+    private long readDate(byte[] text) throws InvalidRecordException {
+        checkSyntax(end - start >= DATE_LENGTH, text);
+        int lastWord = DATE_LENGTH - Long.BYTES;
+        if (ByteReader.getLong(text, start) != ByteReader.getLong(cachedDate, 0)
+                || ByteReader.getLong(text, start + lastWord) != ByteReader.getLong(cachedDate, lastWord)) {
+            cacheDate(text);
+        }
+        index = start + DATE_LENGTH;
+        return cachedEpochDay;
+    }
+
+    private void cacheDate(byte[] text) throws InvalidRecordException {
+        index = start;
+        int year = readTwoDigits(text, 99) * 100 + readTwoDigits(text, 99);
+        try {
+            cachedEpochDay = LocalDate.of(year, readField(text, '-', 12), readField(text, '-', 31))
+                    .toEpochDay();
+        } catch (DateTimeException _) {
+            throw createSyntaxError(text);
+        }
+        System.arraycopy(text, start, cachedDate, 0, DATE_LENGTH);
+    }
+
+    private int readOffset(byte[] text) throws InvalidRecordException {
+        boolean negative = trySkip(text, '-');
+        checkSyntax(negative || trySkip(text, '+'), text);
+        int seconds = readHoursAndMinutes(text);
+        checkSyntax(seconds <= MAX_OFFSET_SECONDS, text);
+        return negative ? -seconds : seconds;
+    }
+
+    private int readHoursAndMinutes(byte[] text) throws InvalidRecordException {
+        return readTwoDigits(text, 23) * 3600 + readField(text, ':', 59) * 60;
+    }
+
+    private int readFraction(byte[] text) throws InvalidRecordException {
+        long word = ByteReader.getPartialLong(text, index, Math.min(end - index, Long.BYTES - 1));
+        int digitCount = Digits.countLeadingDigits(word);
+        checkSyntax(digitCount > 0, text);
+        long value = Digits.parseLeadingDigits(word, digitCount);
+        for (index += digitCount;
+                digitCount < MAX_FRACTION_DIGITS && index < end && isDigit(text[index]);
+                digitCount++) {
+            value = value * 10 + text[index++] - '0';
+        }
+        return (int) (value * Decimals.getPowerOfTen(MAX_FRACTION_DIGITS - digitCount));
+    }
+
+    private int readField(byte[] text, char separator, int maximum) throws InvalidRecordException {
+        checkSyntax(trySkip(text, separator), text);
+        return readTwoDigits(text, maximum);
+    }
+
+    private int readTwoDigits(byte[] text, int maximum) throws InvalidRecordException {
+        checkSyntax(end - index >= 2 && isDigit(text[index]) && isDigit(text[index + 1]), text);
+        int value = (text[index] - '0') * 10 + text[index + 1] - '0';
+        checkSyntax(value <= maximum, text);
+        index += 2;
+        return value;
+    }
+
+    private boolean trySkip(byte[] text, char expected) {
+        if (index < end && text[index] == expected) {
+            index++;
+            return true;
+        }
+        return false;
+    }
+
+    private static boolean isDigit(byte character) {
+        return character >= '0' && character <= '9';
+    }
+
+    private void checkSyntax(boolean valid, byte[] text) throws InvalidRecordException {
+        if (!valid) {
+            throw createSyntaxError(text);
+        }
+    }
+
+    private InvalidRecordException createSyntaxError(byte[] text) {
+        String quoted = new ByteSlice(text, start, Math.min(end - start, MAX_QUOTED_BYTES)).decodeUtf8();
+        return new InvalidRecordException("\"" + quoted + "\" is not a timestamp such as \"2027-01-08T14:30:00.25Z\"");
+    }
+}

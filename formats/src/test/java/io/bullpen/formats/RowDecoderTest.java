@@ -1,0 +1,161 @@
+package io.bullpen.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.encoding.RowFormats;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Compares the decoders with those of the reference, which use the Avro and Jackson libraries. */
+class RowDecoderTest {
+    private static final byte[] SYNTAX = "{}[]\",:\\ -+.eE0019TZun".getBytes(StandardCharsets.US_ASCII);
+
+    @ParameterizedTest
+    @EnumSource
+    void matchesLibrariesOnValidAndMutatedRecords(DataFormat format) {
+        for (int seed = 0; seed < 400; seed++) {
+            RandomRows rows = new RandomRows(seed);
+            Comparison comparison = new Comparison(RandomRows.createTable(rows.columns, format, null));
+            for (int i = 0; i < 20; i++) {
+                Object[] row = rows.drawRow();
+                byte[] record = RowFormats.encodeRow(row, rows.columns, format);
+                assertThat(comparison.compareDecoders(record))
+                        .as("seed %d", seed)
+                        .isNull();
+                for (int mutation = 0; mutation < 20; mutation++) {
+                    comparison.compareDecoders(mutateRecord(record, rows.random));
+                }
+            }
+        }
+    }
+
+    @Test
+    void matchesJacksonOnEveryFormOfValue() {
+        List<String> values = new ArrayList<>(List.of("""
+                0 -0 -0.0 1. .5 01 +1 1.0 1.5 1e2 1E+2 100e-2 0.00005 -0.00005 0.000049999999999999999999 99999.99995 1e
+                2147483648 -2147483648 9223372036854775807 9223372036854775808 -9223372036854775808 18446744073709551617
+                1e999999999 1e-999999999 0e999999999 1e99999999999 1e-99999999999 1e400 -1e-400 4.9e-324 NaN Infinity
+                1799379600 1799379600123 1799379600123456 1799379600123456789 -1 31535999999 true false null [] {} [1,]
+                [{"a":[null,"]"]}] {"a":1,} 2027-01-08 2027-02-29 2028-02-29T23:59 2027-01-08T24:00 1677-12-31T23:00-01:00
+                2027-01-08T01:02:03.123456789+18:00 2027-01-08T01:02:03.1234567891 2027-01-08T01:02+18:01 2262-01-01
+                1969-12-31T23:59:59.9999Z 2027-01-08Z \\u0031 \\ud83d\\ude00 \\ud83d\\n \\ude00 \\u00e9\\/\\u20AC \\x""".split("\\s")));
+        values.addAll(List.of(
+                "",
+                "2027-01-08 01:02:03.5",
+                "0." + "1".repeat(999),
+                "[".repeat(999) + "]".repeat(999),
+                "[".repeat(1000) + "]".repeat(1000)));
+        for (SqlType type : List.of(
+                SqlType.BOOLEAN,
+                SqlType.INT,
+                SqlType.BIGINT,
+                SqlType.DOUBLE,
+                SqlType.VARCHAR,
+                SqlType.ofDecimal(9, 4),
+                SqlType.ofDecimal(38, 10),
+                SqlType.ofTimestamp(0),
+                SqlType.ofTimestamp(3),
+                SqlType.ofTimestamp(9))) {
+            for (Long unitNanos : Arrays.asList(null, 1_000L)) {
+                Comparison comparison = new Comparison(RandomRows.createTable(
+                        List.of(new Column("v", type, true), new Column("V", type, true)), DataFormat.JSON, unitNanos));
+                for (String layout : List.of(
+                        "{\"v\":#}",
+                        "{\"V\":\"#\"}",
+                        "\uFEFF {\n\"\\u0076\" :\t# } ",
+                        "{\"other\":#}",
+                        "{\"other\":\"#\"}",
+                        "{\"v\":#,\"v\":null}",
+                        "{\"v\":[],\"x\":0,\"v\":#}")) {
+                    values.forEach(value -> comparison.compareDecoders(layout.replace("#", value)));
+                }
+            }
+        }
+    }
+
+    @Test
+    void explainsRejections() {
+        List<Column> columns = List.of(new Column("t", SqlType.ofTimestamp(6), false));
+        Comparison json = new Comparison(RandomRows.createTable(columns, DataFormat.JSON, null));
+        assertThat(json.compareDecoders("{\"t\":1799379600}")).contains("\"t\"", "1799379600", "'timestamp-unit'");
+        assertThat(json.compareDecoders("{}")).contains("NOT NULL");
+        assertThat(json.compareDecoders("{\"t\" 1}")).contains("byte 5", "':'");
+        assertThat(json.compareDecoders("{\"x\":".repeat(100_000))).contains("1000 levels");
+        assertThat(json.compareDecoders("{\"x\":" + "9".repeat(1_000_000) + "}"))
+                .contains("byte 5");
+        assertThat(json.compareDecoders("{\"" + "x".repeat(50_001) + "\":1}")).contains("50000 characters");
+
+        Comparison avro = new Comparison(
+                RandomRows.createTable(List.of(new Column("s", SqlType.VARCHAR, false)), DataFormat.AVRO, null));
+        assertThat(avro.compareDecoders(HexFormat.of().parseHex("8080808080800261")))
+                .contains("but 1 remain");
+    }
+
+    private static byte[] mutateRecord(byte[] record, Random random) {
+        int index = random.nextInt(record.length);
+        int resumeIndex = random.nextInt(8) == 0 ? record.length : index + random.nextInt(2);
+        ByteWriter mutated = new ByteWriter();
+        mutated.writeBytes(record, 0, index);
+        for (int i = random.nextInt(3); i > 0; i--) {
+            mutated.writeByte(random.nextInt(3) == 0 ? random.nextInt() : SYNTAX[random.nextInt(SYNTAX.length)]);
+        }
+        mutated.writeBytes(record, resumeIndex, record.length - resumeIndex);
+        return mutated.toSlice().copyBytes();
+    }
+
+    /** Decodes every record into the same row, from between bytes that are not part of it. */
+    private static final class Comparison {
+        private final Random random = new Random(1);
+        private final StreamTable table;
+        private final RowDecoder decoder;
+        private final Vector[] vectors;
+
+        Comparison(StreamTable table) {
+            this.table = table;
+            decoder = RowDecoder.create(table);
+            vectors = RandomRows.createVectors(table.columns(), 2);
+        }
+
+        String compareDecoders(String record) {
+            return compareDecoders(record.getBytes(StandardCharsets.UTF_8));
+        }
+
+        String compareDecoders(byte[] record) {
+            byte[] padded = new byte[3 + record.length + random.nextInt(2) * 20];
+            Arrays.fill(padded, SYNTAX[random.nextInt(SYNTAX.length)]);
+            System.arraycopy(record, 0, padded, 3, record.length);
+            String failure = decoder.decodeRow(padded, 3, record.length, vectors, 1);
+            List<Object> actual = failure != null
+                    ? List.of()
+                    : Arrays.stream(vectors).map(vector -> vector.getObject(1)).toList();
+            assertThat(actual)
+                    .as(() -> table.columns() + " " + HexFormat.of().formatHex(record) + " "
+                            + ByteSlice.of(record).decodeUtf8() + ": " + failure)
+                    .isEqualTo(decodeWithLibrary(record));
+            return failure;
+        }
+
+        private List<Object> decodeWithLibrary(byte[] record) {
+            try {
+                return Arrays.asList(RowFormats.decodeRow(record, table));
+            } catch (IOException _) {
+                return List.of();
+            }
+        }
+    }
+}

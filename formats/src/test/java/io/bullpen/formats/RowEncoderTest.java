@@ -1,0 +1,98 @@
+package io.bullpen.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Column;
+import io.bullpen.data.EncodedRecords;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.reference.encoding.RowFormats;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RowEncoderTest {
+    private static final int ROW_COUNT = 400;
+
+    @ParameterizedTest
+    @EnumSource
+    void matchesLibrariesOnRandomRows(DataFormat format) {
+        for (int seed = 0; seed < 300; seed++) {
+            RandomRows rows = new RandomRows(seed);
+            Vector[] vectors = RandomRows.createVectors(rows.columns, ROW_COUNT);
+            int[] selected = IntStream.range(0, ROW_COUNT)
+                    .filter(_ -> rows.random.nextInt(4) > 0)
+                    .toArray();
+            int[] partitions = rows.random.ints(ROW_COUNT, 0, 2).toArray();
+            ByteWriter[] expected = {new ByteWriter(), new ByteWriter()};
+            for (int row : selected) {
+                Object[] values = rows.drawRow();
+                for (int i = 0; i < values.length; i++) {
+                    vectors[i].getWords()[row] = rows.random.nextLong();
+                    vectors[i].setObject(row, values[i]);
+                }
+                EncodedRecords.appendRecord(
+                        expected[partitions[row]],
+                        null,
+                        ByteSlice.of(RowFormats.encodeRow(values, rows.columns, format)));
+            }
+            ByteWriter[] actual = {new ByteWriter(0), new ByteWriter(0)};
+            RowEncoder.create(format, rows.columns, List.of())
+                    .encodeRows(new Vector[0], vectors, selected, selected.length, partitions, actual);
+            for (int i = 0; i < actual.length; i++) {
+                assertThat(actual[i].toSlice().copyBytes())
+                        .as("seed %d", seed)
+                        .isEqualTo(expected[i].toSlice().copyBytes());
+            }
+        }
+    }
+
+    @Test
+    void joinsEscapedKeyValues() {
+        Vector[] keys = {
+            Vector.of(SqlType.VARCHAR, Arrays.asList("a long \"key\"|\\", "", null)),
+            Vector.of(SqlType.ofDecimal(5, 2), Arrays.asList(new BigDecimal("-0.5"), null, null)),
+            Vector.of(SqlType.ofTimestamp(3), Arrays.asList(null, -1_000_000L, null))
+        };
+        ByteWriter expected = new ByteWriter();
+        for (String key : List.of("a long \"key\"\\|\\\\|-0.50|", "\\e||1969-12-31T23:59:59.999Z", "||")) {
+            EncodedRecords.appendRecord(expected, ByteSlice.ofUtf8(key), ByteSlice.ofUtf8("{\"n\":7}"));
+        }
+        ByteWriter actual = new ByteWriter();
+        RowEncoder.create(
+                        DataFormat.JSON,
+                        List.of(new Column("n", SqlType.INT, false)),
+                        Arrays.stream(keys).map(Vector::getType).toList())
+                .encodeRows(
+                        keys,
+                        new Vector[] {Vector.of(SqlType.INT, List.of(7L, 7L, 7L))},
+                        new int[] {0, 1, 2},
+                        3,
+                        actual);
+        assertThat(actual.toSlice().decodeUtf8()).isEqualTo(expected.toSlice().decodeUtf8());
+    }
+
+    @Test
+    void describesRecordsWithAValidSchema() throws IOException {
+        for (int seed = 0; seed < 200; seed++) {
+            RandomRows rows = new RandomRows(seed);
+            Schema schema = new Schema.Parser().parse(AvroSchemas.formatSchema("1 bar", rows.columns));
+            BinaryDecoder decoder = DecoderFactory.get()
+                    .binaryDecoder(RowFormats.encodeRow(rows.drawRow(), rows.columns, DataFormat.AVRO), null);
+            new GenericDatumReader<>(schema).read(null, decoder);
+            assertThat(decoder.isEnd()).as("seed %d", seed).isTrue();
+        }
+    }
+}
