@@ -1,0 +1,73 @@
+package io.bullpen.exchange;
+
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers one column for a step, and writes the part that each task receives.
+ *
+ * <pre>
+ * | flags: byte | a mark per row, if MARKED | new strings, if VARCHAR | words | high words, if WIDE |
+ * </pre>
+ */
+final class ColumnEncoder {
+    static final int MARKED = 1;
+    static final int WIDE = 2;
+
+    private final Vector buffered;
+    private final Vector selected;
+    private final @Nullable StringEncoder strings;
+    private int bufferedRowCount;
+
+    ColumnEncoder(SqlType type, int taskCount) {
+        buffered = new Vector(type);
+        selected = new Vector(type);
+        strings = type.kind() == TypeKind.VARCHAR ? new StringEncoder(taskCount) : null;
+    }
+
+    /** Copies a batch to {@code firstRow} onward. Row 0 starts a step. */
+    void bufferRows(int firstRow, Vector batch, int rowCount) {
+        if (firstRow == 0) {
+            buffered.reset(0);
+        }
+        bufferedRowCount = firstRow + rowCount;
+        buffered.ensureCapacity(bufferedRowCount);
+        System.arraycopy(batch.getWords(), 0, buffered.getWords(), firstRow, rowCount);
+        if (batch.hasMarks()) {
+            System.arraycopy(batch.useMarks(), 0, buffered.useMarks(), firstRow, rowCount);
+        }
+        if (batch.isWide()) {
+            for (int row = 0; row < rowCount; row++) {
+                buffered.setWide(firstRow + row, batch.getHighWord(row), batch.getWords()[row]);
+            }
+        }
+        if (strings != null) {
+            strings.unifyDictionary(buffered, firstRow, bufferedRowCount, batch.getDictionary());
+        }
+    }
+
+    /** Writes the given ascending {@code rows}, each of which is written once. */
+    void writeRows(int task, int[] rows, int rowCount, ByteWriter target) {
+        Vector column = buffered;
+        if (rowCount < bufferedRowCount) {
+            selected.gather(buffered, rows, rowCount);
+            column = selected;
+        }
+        target.writeByte((column.hasMarks() ? MARKED : 0) | (column.isWide() ? WIDE : 0));
+        if (column.hasMarks()) {
+            target.writeBytes(column.useMarks(), 0, rowCount);
+        }
+        if (strings != null) {
+            strings.encodeStrings(task, column, rowCount, target);
+        }
+        WordCodec.writeWords(target, column.getWords(), rowCount);
+        if (column.isWide()) {
+            for (int row = 0; row < rowCount; row++) {
+                target.writeVarint(column.getHighWord(row));
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.bullpen.exchange;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.KeyGroups;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Operator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Both halves of an exchange in one task. The sending half may be several steps ahead of the receiving half. Every task
+ * must bind the same columns in the same order, before the first batch.
+ */
+public final class ExchangeOperator implements Operator {
+    private final InputBinder input;
+    private final ExchangeSender sender;
+    private final ExchangeReceiver receiver;
+    private final Map<Expression, ExchangeReceiver.ReceivedColumn> columns = new HashMap<>();
+
+    public ExchangeOperator(
+            PhysicalOperator.Exchange plan, InputBinder input, BatchConsumer downstream, int taskIndex, int taskCount) {
+        this.input = input;
+        Routing routing = plan.routing() == null || taskCount == 1
+                ? new Routing.ToSingle(KeyGroups.getFirst(taskIndex, taskCount))
+                : plan.routing();
+        sender = new ExchangeSender(routing, input, taskCount);
+        receiver = new ExchangeReceiver(downstream, taskCount);
+        if (plan.order() != null) {
+            receiver.setSorter(new RowSorter(
+                    plan.order(), expression -> addColumn(expression).getStepRows()));
+        }
+    }
+
+    @Override
+    public ColumnReader bindOutput(ColumnReference column) {
+        return addColumn(column);
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        sender.addBatch(rowCount);
+    }
+
+    /** Returns true if the current step has unwritten rows for {@code task}. */
+    public boolean hasRows(int task) {
+        return sender.hasRows(task);
+    }
+
+    /**
+     * Appends the step's message for {@code task}, which is empty if there are no rows. All messages that have rows
+     * must be written before the first batch of the next step.
+     */
+    public void writeMessage(int task, ByteWriter target) {
+        sender.writeMessage(task, target);
+    }
+
+    /** Emits the rows of one step, given the possibly empty message of each task, by task index. */
+    public void receiveMessages(List<ByteSlice> messages) {
+        receiver.receiveMessages(messages);
+    }
+
+    private ExchangeReceiver.ReceivedColumn addColumn(Expression expression) {
+        return columns.computeIfAbsent(expression, _ -> {
+            sender.addColumn(expression.type(), input.bind(expression));
+            return receiver.addColumn(expression.type());
+        });
+    }
+}

@@ -1,0 +1,103 @@
+package io.bullpen.exchange;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the messages of a step, and emits their rows in batches. */
+final class ExchangeReceiver {
+    private final BatchConsumer downstream;
+    private final int taskCount;
+    private final List<ColumnDecoder> decoders = new ArrayList<>();
+    private @Nullable RowSorter sorter;
+    private int[] arrivalOrder = {};
+    private int[] batchRows = {};
+    private int batchRowCount;
+    private long batchNumber;
+
+    /** A column that is copied into batch order when it is first read. */
+    final class ReceivedColumn implements ColumnReader {
+        private final Vector stepRows;
+        private final Vector batch;
+        private long gatheredBatchNumber;
+
+        private ReceivedColumn(Vector stepRows) {
+            this.stepRows = stepRows;
+            batch = new Vector(stepRows.getType());
+        }
+
+        /** Returns the vector that holds each step's rows in arrival order. */
+        Vector getStepRows() {
+            return stepRows;
+        }
+
+        @Override
+        public Vector read() {
+            if (gatheredBatchNumber != batchNumber) {
+                gatheredBatchNumber = batchNumber;
+                batch.gather(stepRows, batchRows, batchRowCount);
+            }
+            return batch;
+        }
+    }
+
+    ExchangeReceiver(BatchConsumer downstream, int taskCount) {
+        this.downstream = downstream;
+        this.taskCount = taskCount;
+    }
+
+    void setSorter(RowSorter sorter) {
+        this.sorter = sorter;
+    }
+
+    ReceivedColumn addColumn(SqlType type) {
+        decoders.add(new ColumnDecoder(type, taskCount));
+        return new ReceivedColumn(decoders.getLast().getRows());
+    }
+
+    void receiveMessages(List<ByteSlice> messages) {
+        int rowCount = decodeMessages(messages);
+        if (rowCount == 0) {
+            return;
+        }
+        int[] order = sorter == null ? getArrivalOrder(rowCount) : sorter.sortRows(rowCount);
+        for (int start = 0; start < rowCount; start += batchRowCount) {
+            batchRowCount = Math.min(rowCount - start, Vector.BATCH_CAPACITY);
+            batchRows = IntArrays.grow(batchRows, batchRowCount, 0);
+            System.arraycopy(order, start, batchRows, 0, batchRowCount);
+            batchNumber++;
+            downstream.acceptBatch(batchRowCount);
+        }
+    }
+
+    private int decodeMessages(List<ByteSlice> messages) {
+        decoders.forEach(ColumnDecoder::startStep);
+        int stepRowCount = 0;
+        for (int task = 0; task < messages.size(); task++) {
+            if (messages.get(task).length() > 0) {
+                ByteReader source = new ByteReader(messages.get(task));
+                int rowCount = source.readVarintAsInt();
+                for (ColumnDecoder decoder : decoders) {
+                    decoder.readRows(task, source, stepRowCount, rowCount);
+                }
+                stepRowCount += rowCount;
+            }
+        }
+        return stepRowCount;
+    }
+
+    private int[] getArrivalOrder(int rowCount) {
+        if (arrivalOrder.length < rowCount) {
+            arrivalOrder = IntStream.range(0, rowCount * 2).toArray();
+        }
+        return arrivalOrder;
+    }
+}

@@ -1,0 +1,69 @@
+package io.bullpen.exchange;
+
+import io.bullpen.data.Hashing;
+import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.runtime.StatefulOperator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Evaluates a {@link Routing}. */
+public final class Router {
+    private final Routing routing;
+    private long[] hashes = {};
+    private int[] keyGroups = {};
+
+    public Router(Routing routing) {
+        this.routing = routing;
+    }
+
+    /** Returns the filter that selects the keys which {@code placement} assigns to the task {@code taskIndex}. */
+    public static StatefulOperator.KeyFilter createKeyFilter(
+            Routing placement, List<Expression> operatorKeys, int taskIndex, int taskCount) {
+        if (!operatorKeys.containsAll(placement.keys())) {
+            throw new IllegalArgumentException("placement " + placement + " is not a function of " + operatorKeys);
+        }
+        return (keys, keyCount) -> {
+            Vector[] routingKeys = placement.keys().stream()
+                    .map(key -> keys[operatorKeys.indexOf(key)])
+                    .toArray(Vector[]::new);
+            int[] groups = new Router(placement).computeKeyGroups(routingKeys, keyCount);
+            return IntStream.range(0, keyCount)
+                    .filter(key -> KeyGroups.getOwner(groups[key], taskCount) == taskIndex)
+                    .toArray();
+        };
+    }
+
+    /**
+     * Returns the key group of each row, in an array that the next call reuses.
+     *
+     * @param keys the values of {@link Routing#keys}
+     */
+    public int[] computeKeyGroups(Vector[] keys, int rowCount) {
+        if (keyGroups.length < rowCount) {
+            keyGroups = new int[Math.max(rowCount, keyGroups.length * 2)];
+            hashes = new long[keyGroups.length];
+        }
+        switch (routing) {
+            case Routing.ToSingle single -> Arrays.fill(keyGroups, 0, rowCount, single.keyGroup());
+            case Routing.ByHash _ -> {
+                Hashing.hashRows(keys, rowCount, hashes);
+                for (int row = 0; row < rowCount; row++) {
+                    keyGroups[row] = KeyGroups.fromHash(hashes[row]);
+                }
+            }
+            case Routing.BySourcePartition source -> {
+                SourcePartitioning partitioning = source.partitioning();
+                for (int row = 0; row < rowCount; row++) {
+                    keyGroups[row] = KeyGroups.getFirst(
+                            partitioning.computePartition(keys[0], row), partitioning.partitionCount());
+                }
+            }
+        }
+        return keyGroups;
+    }
+}

@@ -1,0 +1,176 @@
+package io.bullpen.exchange;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.expression.VectorRows;
+import io.bullpen.runtime.state.KeyTable;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.function.Function;
+
+/**
+ * Computes the {@code MergeOrder} of a step's rows. It packs each row into one word,
+ *
+ * <pre>
+ * | key ID | leading bits of the time since the step's first row | row index |
+ * </pre>
+ *
+ * radix-sorts the words, and compares rows only within the runs that the first two fields leave tied.
+ */
+final class RowSorter {
+    private static final int DIGIT_BITS = 10;
+    private static final int MAX_TIME_BITS = 2 * DIGIT_BITS;
+
+    /** Key IDs outlive a step to save interning, but each costs a counter per step. Beyond a limit they start anew. */
+    private static final int MAX_RETAINED_KEYS = 1 << 19;
+
+    private static final int MAX_RETAINED_KEY_BYTES = 64 << 20;
+
+    private final Vector[] keys;
+    private final Vector times;
+    private final Vector sequences;
+    private final boolean assignsSequences;
+    private final IntComparator comparator;
+    private final KeyTable keyTable;
+    private long[] entries = {};
+    private long[] spareEntries = {};
+    private int[] counts = {};
+    private int[] order = {};
+    private int[] spareOrder = {};
+
+    /** Creates a sorter for the vectors that {@code columns} returns, which are refilled for every step. */
+    RowSorter(PhysicalOperator.MergeOrder plan, Function<Expression, Vector> columns) {
+        keys = plan.keys().stream().map(columns).toArray(Vector[]::new);
+        times = columns.apply(PhysicalOperator.TIME);
+        sequences = columns.apply(PhysicalOperator.SEQUENCE);
+        keyTable = new KeyTable(plan.keys().stream().map(Expression::type).toList());
+        assignsSequences = !plan.tieBreakers().isEmpty();
+        IntComparator combined = assignsSequences ? this::compareTimes : this::comparePositions;
+        for (SortKey key : plan.tieBreakers()) {
+            Vector values = columns.apply(key.expression());
+            IntComparator next = (left, right) -> compareValues(key, values, left, right);
+            combined = combined.thenComparing(next);
+        }
+        comparator = combined;
+    }
+
+    /** Returns the row indexes in order, in an array that the next call reuses. */
+    int[] sortRows(int rowCount) {
+        entries = LongArrays.grow(entries, rowCount, 0);
+        spareEntries = LongArrays.grow(spareEntries, rowCount, 0);
+        order = IntArrays.grow(order, rowCount, 0);
+        spareOrder = IntArrays.grow(spareOrder, rowCount, 0);
+        if (keyTable.size() > MAX_RETAINED_KEYS || keyTable.getRetainedBytes() > MAX_RETAINED_KEY_BYTES) {
+            keyTable.clear();
+        }
+        int[] keyIds = spareOrder;
+        keyTable.internKeys(keys, rowCount, keyIds);
+        int rowBits = countBits(rowCount);
+        int timeBits = packEntries(keyIds, rowCount, rowBits);
+        for (int bit = 0; bit < timeBits; bit += DIGIT_BITS) {
+            int digitCount = 1 << Math.min(DIGIT_BITS, timeBits - bit);
+            sortByDigit(rowCount, rowBits + bit, digitCount - 1, digitCount);
+        }
+        if (keyTable.size() > 1) {
+            sortByDigit(rowCount, rowBits + timeBits, Integer.MAX_VALUE, keyTable.size());
+        }
+        resolveTies(rowCount, rowBits);
+        if (assignsSequences) {
+            for (int i = 0; i < rowCount; i++) {
+                sequences.getWords()[order[i]] = (long) i - rowCount;
+            }
+        }
+        return order;
+    }
+
+    /** Fills {@code entries} and returns the width of their time field. */
+    private int packEntries(int[] keyIds, int rowCount, int rowBits) {
+        long[] timeWords = times.getWords();
+        long minTime = Long.MAX_VALUE;
+        long maxTime = Long.MIN_VALUE;
+        for (int row = 0; row < rowCount; row++) {
+            minTime = Math.min(minTime, timeWords[row]);
+            maxTime = Math.max(maxTime, timeWords[row]);
+        }
+        int rangeBits = countBits(maxTime - minTime);
+        int timeBits = Math.min(rangeBits, Math.min(MAX_TIME_BITS, Long.SIZE - rowBits - countBits(keyTable.size())));
+        for (int row = 0; row < rowCount; row++) {
+            long time = (timeWords[row] - minTime) >>> (rangeBits - timeBits);
+            entries[row] = ((((long) keyIds[row] << timeBits) | time) << rowBits) + row;
+        }
+        return timeBits;
+    }
+
+    /** Performs one stable counting sort. */
+    private void sortByDigit(int rowCount, int shift, int mask, int digitCount) {
+        counts = IntArrays.grow(counts, digitCount, 0);
+        int[] offsets = counts;
+        long[] source = entries;
+        long[] target = spareEntries;
+        Arrays.fill(offsets, 0, digitCount, 0);
+        for (int i = 0; i < rowCount; i++) {
+            offsets[(int) (source[i] >>> shift) & mask]++;
+        }
+        for (int digit = 0, offset = 0; digit < digitCount; digit++) {
+            int count = offsets[digit];
+            offsets[digit] = offset;
+            offset += count;
+        }
+        for (int i = 0; i < rowCount; i++) {
+            target[offsets[(int) (source[i] >>> shift) & mask]++] = source[i];
+        }
+        entries = target;
+        spareEntries = source;
+    }
+
+    private void resolveTies(int rowCount, int rowBits) {
+        long[] sorted = entries;
+        int rowMask = (1 << rowBits) - 1;
+        for (int i = 0; i < rowCount; i++) {
+            order[i] = (int) sorted[i] & rowMask;
+        }
+        int start = 0;
+        for (int end = 1; end <= rowCount; end++) {
+            if (end == rowCount || (sorted[end] ^ sorted[end - 1]) >>> rowBits != 0) {
+                if (end - start > 1) {
+                    System.arraycopy(order, start, spareOrder, start, end - start);
+                    IntArrays.mergeSort(order, start, end, comparator, spareOrder);
+                }
+                start = end;
+            }
+        }
+    }
+
+    private int compareTimes(int left, int right) {
+        return Long.compare(times.getWords()[left], times.getWords()[right]);
+    }
+
+    private int comparePositions(int left, int right) {
+        int byTime = compareTimes(left, right);
+        return byTime != 0
+                ? byTime
+                : Long.compare(sequences.getWords()[left], sequences.getWords()[right]);
+    }
+
+    private static int compareValues(SortKey key, Vector values, int left, int right) {
+        boolean leftPresent = values.getMark(left) == Vector.PRESENT;
+        boolean rightPresent = values.getMark(right) == Vector.PRESENT;
+        if (!leftPresent || !rightPresent) {
+            return key.nullsFirst()
+                    ? Boolean.compare(leftPresent, rightPresent)
+                    : Boolean.compare(rightPresent, leftPresent);
+        }
+        return key.descending()
+                ? VectorRows.compareValues(values, right, values, left)
+                : VectorRows.compareValues(values, left, values, right);
+    }
+
+    /** Returns the number of bits of the unsigned {@code value}. */
+    private static int countBits(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value);
+    }
+}

@@ -1,0 +1,168 @@
+package io.bullpen.exchange;
+
+import static io.bullpen.plan.physical.PhysicalOperator.SEQUENCE;
+import static io.bullpen.plan.physical.PhysicalOperator.TIME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.physical.PhysicalOperator.Exchange;
+import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
+import io.bullpen.plan.physical.Routing;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExchangeOperatorTest {
+    private static final ColumnReference NAME = new ColumnReference("name", SqlType.VARCHAR);
+    private static final ColumnReference NOTE = new ColumnReference("note", SqlType.VARCHAR);
+    private static final ColumnReference AMOUNT = new ColumnReference("amount", SqlType.ofDecimal(38, 0));
+    private static final ColumnReference SCORE = new ColumnReference("score", SqlType.DOUBLE);
+    private static final Routing BY_NAME = new Routing.ByHash(List.of(NAME));
+    private static final Routing TO_FIRST_TASK = new Routing.ToSingle(0);
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 2", "3, 5", "4, 200"})
+    void routesAndMergesRandomRows(long seed, int taskCount) {
+        Random random = new Random(seed);
+        var harness = new ExchangeHarness(
+                new Exchange(BY_NAME, new MergeOrder(List.of(NAME), List.of())),
+                List.of(NAME, TIME, SEQUENCE, NOTE, AMOUNT),
+                taskCount);
+        for (int timeBits : new int[] {1, 4, 11, 20, 21, 30, 63, 64}) {
+            Map<Object, List<List<Object>>> expectedByKey = new HashMap<>();
+            for (int batch = 0; batch < 8; batch++) {
+                int sender = random.nextInt(taskCount);
+                if (random.nextInt(5) == 0) {
+                    harness.replaceDictionaries(sender);
+                }
+                List<List<Object>> rows = createRows(random, timeBits);
+                rows.forEach(row -> expectedByKey
+                        .computeIfAbsent(row.getFirst(), _ -> new ArrayList<>())
+                        .add(row));
+                harness.sendBatch(sender, rows);
+            }
+            List<List<List<Object>>> received = harness.finishStep();
+            for (int task = 0; task < taskCount; task++) {
+                List<Object> keys = received.get(task).stream()
+                        .map(List::getFirst)
+                        .distinct()
+                        .toList();
+                assertThat(Router.createKeyFilter(BY_NAME, List.of(NAME), task, taskCount)
+                                .selectKeys(new Vector[] {Vector.of(SqlType.VARCHAR, keys)}, keys.size()))
+                        .hasSameSizeAs(keys);
+                assertThat(received.get(task))
+                        .isEqualTo(keys.stream()
+                                .flatMap(key -> sortByPosition(expectedByKey.remove(key)))
+                                .toList());
+            }
+            assertThat(expectedByKey).isEmpty();
+        }
+    }
+
+    @Test
+    void ordersWindowResultsByTieBreakersAndAssignsSequences() {
+        var order = new MergeOrder(List.of(), List.of(new SortKey(SCORE, true, false), new SortKey(NAME, false, true)));
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, order), List.of(TIME, SCORE, NAME, SEQUENCE), 2);
+        harness.sendBatch(
+                0, List.of(createRow(2L, 9.0, "a", -1L), createRow(1L, null, "a", -1L), createRow(1L, -1.0, "é", -1L)));
+        harness.sendBatch(
+                1,
+                List.of(createRow(1L, -2.0, "a", -1L), createRow(1L, -1.0, "z", -1L), createRow(1L, -1.0, null, -1L)));
+
+        assertThat(harness.finishStep().getFirst())
+                .containsExactly(
+                        createRow(1L, -1.0, null, -6L),
+                        createRow(1L, -1.0, "z", -5L),
+                        createRow(1L, -1.0, "é", -4L),
+                        createRow(1L, -2.0, "a", -3L),
+                        createRow(1L, null, "a", -2L),
+                        createRow(2L, 9.0, "a", -1L));
+    }
+
+    @Test
+    void keepsRowsInTheirTaskWithoutRouting() {
+        var harness = new ExchangeHarness(new Exchange(null, null), List.of(NAME), 3);
+        harness.sendBatch(1, List.of(createRow("a")));
+
+        assertThat(harness.finishStep()).containsExactly(List.of(), List.of(createRow("a")), List.of());
+        assertThat(harness.finishStep()).containsOnly(List.of());
+        assertThat(harness.getSentBytes()).isZero();
+    }
+
+    @Test
+    void sendsStringOncePerChannel() {
+        var harness = new ExchangeHarness(new Exchange(BY_NAME, null), List.of(NAME, NOTE), 4);
+        List<List<Object>> rows = IntStream.range(0, 100)
+                .mapToObj(i -> createRow("name" + i, "x".repeat(10_000)))
+                .toList();
+        harness.sendBatch(0, rows);
+        var firstStep = harness.finishStep();
+        assertThat(harness.getSentBytes()).isBetween(40_000L, 42_000L);
+
+        harness.sendBatch(0, rows);
+        assertThat(harness.finishStep()).isEqualTo(firstStep);
+        assertThat(harness.getSentBytes()).isLessThan(400);
+    }
+
+    @Test
+    void boundsReceiverDictionaryWhenStringsNeverRepeat() {
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NOTE), 100);
+        for (int step = 0; step < 200; step++) {
+            List<Object> unique = createRow(step + "x".repeat(100_000));
+            harness.sendBatch(1, List.of(unique));
+            harness.sendBatch(2, List.of(createRow("repeated")));
+
+            assertThat(harness.finishStep().getFirst()).containsExactly(unique, createRow("repeated"));
+            assertThat(harness.getOutputDictionary(0, NOTE).size()).isLessThan(30);
+        }
+    }
+
+    @Test
+    void refusesChannelWithLostMessage() {
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NOTE), 1);
+        harness.sendBatch(0, List.of(createRow("a")));
+        harness.takeMessage(0, 0);
+        harness.sendBatch(0, List.of(createRow("a")));
+
+        assertThatThrownBy(harness::finishStep).hasMessage("task 0 has sent 1 strings, but 0 arrived");
+    }
+
+    private static Stream<List<Object>> sortByPosition(List<List<Object>> rows) {
+        return rows.stream().sorted(Comparator.comparing(row -> new Position((Long) row.get(1), (Long) row.get(2))));
+    }
+
+    private static List<List<Object>> createRows(Random random, int timeBits) {
+        boolean plain = random.nextBoolean();
+        Object unusual = random.nextBoolean() ? null : EvaluationError.OVERFLOW;
+        return Stream.generate(() -> createRow(
+                        plain || random.nextInt(10) > 0 ? "key" + (int) Math.pow(500, random.nextDouble()) : null,
+                        random.nextLong() >> (Long.SIZE - timeBits),
+                        random.nextLong(Long.MAX_VALUE),
+                        plain || random.nextBoolean() ? "n".repeat(random.nextInt(12)) : unusual,
+                        new BigDecimal(new BigInteger(plain ? 20 : 100, random))
+                                .multiply(BigDecimal.valueOf(random.nextInt(-1, 2)))))
+                .limit(1 + random.nextInt(random.nextBoolean() ? 3 : Vector.BATCH_CAPACITY))
+                .toList();
+    }
+
+    private static List<Object> createRow(Object... values) {
+        return Arrays.asList(values);
+    }
+}
