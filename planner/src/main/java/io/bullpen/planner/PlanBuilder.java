@@ -44,7 +44,7 @@ final class PlanBuilder {
         }
         List<PhysicalNode> nodes = new ArrayList<>();
         scan.collectNodes(null, nodes);
-        return new PhysicalPlan(List.copyOf(nodes));
+        return new PhysicalPlan(DemandPushdown.insertFilters(nodes));
     }
 
     private List<Remainder> addNextSegments(List<Remainder> remainders) {

@@ -5,7 +5,6 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
-import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Filter;
 import io.bullpen.plan.physical.PhysicalOperator.LookupJoin;
@@ -90,15 +89,10 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
     Map<Expression, Expression> findConstants() {
         Map<Expression, Expression> constants = new HashMap<>();
         for (Expression conjunct : conjuncts) {
-            if (conjunct instanceof Call call && call.function() == ScalarFunction.EQUAL) {
-                List<Expression> operands = call.arguments().getFirst() instanceof Literal
-                        ? call.arguments().reversed()
-                        : call.arguments();
-                if (operands.getLast() instanceof Literal literal
-                        && literal.type().equals(operands.getFirst().type())) {
-                    constants.putIfAbsent(operands.getFirst(), literal);
-                }
-            }
+            ValueList.matchPredicate(conjunct)
+                    .filter(list -> list.values().size() == 1)
+                    .ifPresent(list ->
+                            constants.putIfAbsent(list.operand(), list.values().getFirst()));
         }
         return constants;
     }

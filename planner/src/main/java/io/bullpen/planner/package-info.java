@@ -2,7 +2,7 @@
  * Derives one shared physical plan from the logical plans of all queries on a stream.
  *
  * <pre>
- * LogicalPlan --QueryNormalizer--> Segments --PlanBuilder, WindowPlanner--> PlanNode tree --> PhysicalPlan
+ * LogicalPlan --QueryNormalizer--> Segments --PlanBuilder, WindowPlanner--> tree --DemandPushdown--> PhysicalPlan
  *               (one query)                    (all queries)
  * </pre>
  *

@@ -1,0 +1,167 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.Filter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Removes rows that no query needs before they are exchanged or stored. Predicates on keys follow shared operators, so
+ * without this pass two watchlists alone would keep state for every key. With it, they keep it for their union.
+ *
+ * <p>When a new query widens the union, state lacks the earlier rows of the new keys. That is harmless, because a query
+ * sees no row before its start.
+ */
+final class DemandPushdown {
+    private final Set<ColumnReference> aggregateColumns = new HashSet<>();
+    private final Map<String, Domain> inputDemandsByNodeId = new HashMap<>();
+
+    /** The rows in which each listed column has one of its listed values. */
+    private record Domain(Map<Expression, Set<Expression>> valuesByColumn) {
+        static final Domain ALL = new Domain(Map.of());
+
+        Domain uniteWith(Domain other) {
+            Map<Expression, Set<Expression>> united = new LinkedHashMap<>();
+            valuesByColumn.forEach((column, values) -> {
+                Set<Expression> otherValues = other.valuesByColumn.get(column);
+                if (otherValues != null) {
+                    united.computeIfAbsent(column, _ -> new LinkedHashSet<>(values))
+                            .addAll(otherValues);
+                }
+            });
+            return new Domain(united);
+        }
+
+        /** Returns a domain that includes the intersection with the rows for which {@code predicate} is TRUE. */
+        Domain restrictBy(Expression predicate) {
+            Map<Expression, Set<Expression>> restricted = new LinkedHashMap<>(valuesByColumn);
+            for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+                ValueList.matchPredicate(conjunct)
+                        .filter(list -> list.operand() instanceof ColumnReference)
+                        .ifPresent(list -> restricted.put(list.operand(), new LinkedHashSet<>(list.values())));
+            }
+            return new Domain(restricted);
+        }
+
+        Domain retainColumns(Predicate<Expression> condition) {
+            Map<Expression, Set<Expression>> retained = new LinkedHashMap<>(valuesByColumn);
+            retained.keySet().removeIf(condition.negate());
+            return new Domain(retained);
+        }
+
+        /** Returns the conjuncts that reduce {@code enforced} to this domain. */
+        List<Expression> listMissingConjuncts(Domain enforced) {
+            List<Expression> conjuncts = new ArrayList<>();
+            valuesByColumn.forEach((column, values) -> {
+                Set<Expression> enforcedValues = enforced.valuesByColumn.get(column);
+                if (enforcedValues == null || !values.containsAll(enforcedValues)) {
+                    conjuncts.add(new ValueList(column, List.copyOf(values)).toPredicate());
+                }
+            });
+            return conjuncts;
+        }
+    }
+
+    private DemandPushdown() {}
+
+    static List<PhysicalNode> insertFilters(List<PhysicalNode> nodes) {
+        DemandPushdown pushdown = new DemandPushdown();
+        nodes.forEach(node -> pushdown.collectAggregateColumns(node.operator()));
+        pushdown.deriveDemands(nodes);
+        return pushdown.enforceDemands(nodes);
+    }
+
+    private void collectAggregateColumns(PhysicalOperator operator) {
+        if (operator instanceof PhysicalOperator.Over over) {
+            over.calls()
+                    .forEach(
+                            call -> aggregateColumns.add(call.call().aggregate().toReference()));
+        } else if (operator instanceof PhysicalOperator.WindowMerge merge) {
+            merge.calls().forEach(call -> aggregateColumns.add(call.toReference()));
+        }
+    }
+
+    private void deriveDemands(List<PhysicalNode> nodes) {
+        Map<String, List<Domain>> consumerDemandsByNodeId = new HashMap<>();
+        for (PhysicalNode node : nodes.reversed()) {
+            if (node.inputId() != null) {
+                Domain output = uniteDomains(consumerDemandsByNodeId.getOrDefault(node.id(), List.of(Domain.ALL)));
+                Domain input = deriveInputDemand(node.operator(), output);
+                inputDemandsByNodeId.put(node.id(), input);
+                consumerDemandsByNodeId
+                        .computeIfAbsent(node.inputId(), _ -> new ArrayList<>())
+                        .add(input);
+            }
+        }
+    }
+
+    private Domain deriveInputDemand(PhysicalOperator operator, Domain output) {
+        return switch (operator) {
+            // An operator that reports errors needs every row, also those that no consumer needs.
+            case Filter filter ->
+                Expressions.canFail(filter.predicate(), aggregateColumns)
+                        ? Domain.ALL
+                        : output.restrictBy(filter.predicate());
+            case PhysicalOperator.ErrorFilter _, PhysicalOperator.Output _, PhysicalOperator.Scan _ -> Domain.ALL;
+            case PhysicalOperator.Exchange _ -> output;
+            case PhysicalOperator.LookupJoin join ->
+                output.retainColumns(column -> !RowPipeline.listColumns(join).contains(column));
+            case PhysicalOperator.Over over -> output.retainColumns(over.keys()::contains);
+            case PhysicalOperator.RowNumber rowNumber -> output.retainColumns(rowNumber.keys()::contains);
+            case PhysicalOperator.PaneAggregate pane ->
+                output.retainColumns(new GroupKeys(pane.keys()).listExpressions()::contains);
+            case PhysicalOperator.WindowMerge merge ->
+                output.retainColumns(new GroupKeys(merge.keys()).listExpressions()::contains);
+        };
+    }
+
+    private List<PhysicalNode> enforceDemands(List<PhysicalNode> nodes) {
+        List<PhysicalNode> result = new ArrayList<>();
+        Map<String, Domain> enforcedByNodeId = new HashMap<>();
+        for (PhysicalNode node : nodes) {
+            String inputId = node.inputId();
+            Domain enforced = enforcedByNodeId.getOrDefault(inputId, Domain.ALL);
+            Domain demand =
+                    isCostly(node.operator()) ? inputDemandsByNodeId.getOrDefault(node.id(), Domain.ALL) : Domain.ALL;
+            List<Expression> conjuncts = demand.listMissingConjuncts(enforced);
+            if (!conjuncts.isEmpty()) {
+                Filter filter = new Filter(Expressions.combineConjuncts(conjuncts));
+                result.add(new PhysicalNode(Digest.createName("demand", node.id()), inputId, filter));
+                inputId = result.getLast().id();
+                enforced = enforced.restrictBy(filter.predicate());
+            }
+            result.add(new PhysicalNode(node.id(), inputId, node.operator()));
+            enforcedByNodeId.put(
+                    node.id(),
+                    node.operator() instanceof Filter filter ? enforced.restrictBy(filter.predicate()) : enforced);
+        }
+        return List.copyOf(result);
+    }
+
+    private static boolean isCostly(PhysicalOperator operator) {
+        return operator instanceof PhysicalOperator.Exchange
+                || operator instanceof PhysicalOperator.Over
+                || operator instanceof PhysicalOperator.PaneAggregate
+                || operator instanceof PhysicalOperator.WindowMerge;
+    }
+
+    /** Unites by halves, because adding one domain at a time would copy the growing union each time. */
+    private static Domain uniteDomains(List<Domain> domains) {
+        int middle = domains.size() / 2;
+        return middle == 0
+                ? domains.getFirst()
+                : uniteDomains(domains.subList(middle, domains.size()))
+                        .uniteWith(uniteDomains(domains.subList(0, middle)));
+    }
+}

@@ -1,0 +1,38 @@
+package io.bullpen.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.plan.physical.StandingQuery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Explains each query of a script beside the others, and compares the text with a golden file. The Maven option
+ * {@code -DupdateGoldenFiles} rewrites those files.
+ */
+class ExplainTest {
+    private static final Path DIRECTORY = Path.of("src", "test", "resources", "explain");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sharing", "watchlists", "errors", "strategies", "stacked", "partitioned", "started"})
+    void matchesGoldenFile(String name) throws IOException {
+        TestCatalog catalog = new TestCatalog(name.equals("partitioned") ? ", 'partitioned-by' = 'symbol'" : "");
+        List<StandingQuery> queries = catalog.createQueries(
+                Files.readString(DIRECTORY.resolve(name + ".sql")),
+                name.equals("started") ? 1_500_000_000 : Long.MIN_VALUE);
+        String actual = queries.stream()
+                .map(query -> "== " + query.name() + "\n" + Planner.explainQuery(query, queries))
+                .collect(Collectors.joining("\n"));
+
+        Path goldenFile = DIRECTORY.resolve(name + ".txt");
+        if (Boolean.getBoolean("updateGoldenFiles")) {
+            Files.writeString(goldenFile, actual);
+        }
+        assertThat(actual).isEqualTo(Files.readString(goldenFile));
+    }
+}

@@ -1,0 +1,113 @@
+package io.bullpen.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerTest {
+    @Test
+    void planWithoutQueriesOnlyScans() throws IOException {
+        assertThat(new TestCatalog("").buildPlan(List.of()).nodes())
+                .extracting(PhysicalNode::operator)
+                .singleElement()
+                .isInstanceOf(PhysicalOperator.Scan.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", 'partitioned-by' = 'symbol'", ", 'partitioned-by' = 'venue'"})
+    void stateOfQueryDoesNotDependOnOtherQueries(String tableOptions) throws IOException {
+        TestCatalog catalog = new TestCatalog(tableOptions);
+        List<StandingQuery> queries =
+                catalog.createQueries(TestCatalog.readWorkload("standard") + TestCatalog.readWorkload("firehose"), 0);
+        PhysicalPlan shared = catalog.buildPlan(queries);
+
+        assertThat(shared.nodes()).extracting(PhysicalNode::id).doesNotHaveDuplicates();
+        assertThat(catalog.buildPlan(queries.reversed())).isEqualTo(shared);
+        Set<List<Object>> separateStates = new HashSet<>();
+        queries.forEach(query -> separateStates.addAll(describeState(catalog.buildPlan(List.of(query)))));
+        assertThat(describeState(shared)).isNotEmpty().isEqualTo(separateStates);
+    }
+
+    @Test
+    void workPerEventFollowsDistinctFilters() throws IOException {
+        TestCatalog catalog = new TestCatalog("");
+        PhysicalPlan plan = catalog.buildPlan(catalog.createQueries(TestCatalog.readWorkload("standard"), 0));
+
+        Set<String> eventNodeIds = new HashSet<>();
+        Map<String, Integer> operatorCounts = new TreeMap<>();
+        for (PhysicalNode node : plan.nodes()) {
+            if (node.inputId() == null || eventNodeIds.contains(node.inputId())) {
+                operatorCounts.merge(node.operator().getClass().getSimpleName(), 1, Integer::sum);
+                if (!(node.operator() instanceof PhysicalOperator.Over
+                        || node.operator() instanceof PhysicalOperator.PaneAggregate)) {
+                    eventNodeIds.add(node.id());
+                }
+            }
+        }
+        assertThat(operatorCounts)
+                .hasToString("{Exchange=1, Filter=25, LookupJoin=7, Over=23, PaneAggregate=23, Scan=1}");
+    }
+
+    @Test
+    void stateNamesMatchExistingCheckpoints() throws IOException {
+        TestCatalog catalog = new TestCatalog("");
+        PhysicalPlan plan = catalog.buildPlan(catalog.createQueries("""
+                CREATE QUERY a AS SELECT SUM(price) OVER (PARTITION BY symbol ORDER BY trade_time ROWS 2 PRECEDING)
+                  FROM trades WHERE quantity > 5;
+                CREATE QUERY b AS SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND)) t
+                  JOIN symbols s ON t.symbol = s.symbol GROUP BY sector, window_start, window_end;
+                """, 0));
+
+        assertThat(describeState(plan))
+                .map(state -> state.get(0) + " " + state.get(1))
+                .containsExactlyInAnyOrder(
+                        "window$67c3400c75924a745536d198 aggregate$eb22e3faeffb49cec26b8964",
+                        "over$a55869eb3acfa0f3c9b1fa70 frame$eada15108e08e69523dd0858");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            key       | SELECT price FROM trades | no PARTITION BY or GROUP BY key to route by; use 'auto' or 'single'
+            two-phase | SELECT LAG(price) OVER (PARTITION BY symbol ORDER BY trade_time) FROM trades | use 'auto' or 'key'
+            time      | SELECT price FROM trades | routing by time slice is not supported
+            random    | SELECT price FROM trades | 'random' is not a strategy
+            """)
+    void refusesStrategyThatCannotApply(String strategy, String sql, String expectedMessage) throws IOException {
+        LogicalPlan plan = new TestCatalog("").translateQuery(sql);
+
+        assertThatThrownBy(() -> Planner.chooseStrategy(plan, Planner.parseStrategy(strategy), List.of()))
+                .isInstanceOf(QueryException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    /** Returns the node ID, the name and the placement of each call that has state. */
+    private static Set<List<Object>> describeState(PhysicalPlan plan) {
+        Set<List<Object>> states = new HashSet<>();
+        for (PhysicalNode node : plan.nodes()) {
+            if (node.operator() instanceof PhysicalOperator.Over over) {
+                over.calls()
+                        .forEach(call -> states.add(
+                                List.of(node.id(), call.call().aggregate().name(), over.placement())));
+            } else if (node.operator() instanceof PhysicalOperator.WindowMerge merge) {
+                merge.calls().forEach(call -> states.add(List.of(node.id(), call.name(), merge.placement())));
+            }
+        }
+        return states;
+    }
+}
