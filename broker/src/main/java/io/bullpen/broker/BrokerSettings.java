@@ -1,0 +1,75 @@
+package io.bullpen.broker;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The settings of one node that is both a broker and a KRaft controller.
+ *
+ * @param quorum {@code id@host:controllerPort} of every broker, including this one
+ * @param sync true to sync each write to disk before acknowledging it, unless three replicas hold it
+ * @param properties Kafka settings that override the defaults
+ */
+public record BrokerSettings(
+        int id,
+        Path dataDirectory,
+        String host,
+        int port,
+        int controllerPort,
+        List<String> quorum,
+        boolean sync,
+        Map<String, String> properties) {
+    public BrokerSettings {
+        quorum = List.copyOf(quorum);
+        properties = Map.copyOf(properties);
+        if (quorum.size() == 2) {
+            throw new IllegalArgumentException("a quorum of 2 brokers tolerates no failure; use 1 or at least 3");
+        }
+        if (quorum.stream().noneMatch(voter -> voter.startsWith(id + "@"))) {
+            throw new IllegalArgumentException("quorum %s does not include broker %d; add %d@%s:%d"
+                    .formatted(quorum, id, id, host, controllerPort));
+        }
+    }
+
+    /** Returns the settings of a temporary cluster on free loopback ports, which does not sync. */
+    public static List<BrokerSettings> forLoopback(Path directory, int brokerCount) {
+        String host = InetAddress.getLoopbackAddress().getHostAddress();
+        int[] ports = IntStream.generate(BrokerSettings::findFreePort)
+                .distinct()
+                .limit(2L * brokerCount)
+                .toArray();
+        List<String> quorum = IntStream.range(0, brokerCount)
+                .mapToObj(id -> id + "@" + host + ":" + ports[brokerCount + id])
+                .toList();
+        return IntStream.range(0, brokerCount)
+                .mapToObj(id -> new BrokerSettings(
+                        id,
+                        directory.resolve("broker-" + id),
+                        host,
+                        ports[id],
+                        ports[brokerCount + id],
+                        quorum,
+                        false,
+                        Map.of()))
+                .toList();
+    }
+
+    /** Returns the {@code host:port} that clients connect to. */
+    public String getAddress() {
+        return host + ":" + port;
+    }
+
+    private static int findFreePort() {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException("no loopback port is free", e);
+        }
+    }
+}

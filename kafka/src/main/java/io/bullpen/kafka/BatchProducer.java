@@ -1,0 +1,36 @@
+package io.bullpen.kafka;
+
+import io.bullpen.kafka.batch.BatchEncoder;
+import io.bullpen.kafka.batch.BatchSet;
+import io.bullpen.kafka.client.ClientSession;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What the writer and the appender share: batches are encoded by the caller, then sent by the session's thread. */
+abstract sealed class BatchProducer implements AutoCloseable permits KafkaLogAppender, KafkaLogWriter {
+    final ClientSession session;
+    final BatchEncoder encoder;
+
+    BatchProducer(ClientSession session, BatchEncoder encoder) {
+        this.session = session;
+        this.encoder = encoder;
+    }
+
+    /** Queues {@code write}. Its failure closes the session, so nothing can follow a gap or join an open transaction. */
+    final <T> CompletableFuture<T> submitWrite(String action, BatchSet batches, Function<BatchSet, T> write) {
+        return session.submitOperation(action, () -> {
+                    try {
+                        return write.apply(batches);
+                    } catch (RuntimeException | Error e) {
+                        session.close();
+                        throw e;
+                    }
+                })
+                .whenComplete((_, _) -> batches.close());
+    }
+
+    @Override
+    public final void close() {
+        session.close();
+    }
+}

@@ -1,0 +1,218 @@
+package io.bullpen.kafka;
+
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.kafka.batch.BatchCursor;
+import io.bullpen.kafka.batch.BatchDecompressor;
+import io.bullpen.kafka.batch.CommittedBatches;
+import io.bullpen.kafka.client.BrokerCall;
+import io.bullpen.kafka.client.BrokerClient;
+import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.MissingPartitionException;
+import io.bullpen.kafka.client.PartitionLeader;
+import io.bullpen.kafka.client.ReceiveArena;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
+
+/** Fetches with one request per leader, and hands out cursors over the response buffers. */
+final class KafkaLogReader implements LogReader {
+    private static final int MAX_WAIT_MILLIS = BrokerClient.REQUEST_TIMEOUT_MILLIS / 5;
+    private static final int MAX_SHARED_WAIT_MILLIS = 50;
+
+    private final ClientSession session;
+    private final ReceiveArena arena;
+    private final BatchDecompressor decompressor = new BatchDecompressor();
+    private final Map<PartitionId, ReadPosition> positions = new HashMap<>();
+
+    /** A broker returns a batch above the limit only for the first partition with records, which starves the others. */
+    private final Map<LogPartition, Integer> raisedByteLimits = new HashMap<>();
+
+    /**
+     * How long each of several brokers may wait. One without records delays the records of the others, so this is zero
+     * while records arrive, and grows while none do.
+     */
+    private int sharedWaitMillis;
+
+    private record PartitionId(Uuid topicId, int index) {}
+
+    /** With the leader epoch of the last batch, a broker detects that the log below {@code offset} was replaced. */
+    private record ReadPosition(long offset, int leaderEpoch) {}
+
+    KafkaLogReader(ClientSession session, ReceiveArena arena) {
+        this.session = session;
+        this.arena = arena;
+    }
+
+    @Override
+    public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
+        List<PartitionFetch> fetches = List.copyOf(requests);
+        return session.submitOperation("fetch records", () -> awaitRecords(fetches, maxWaitMillis));
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    private List<FetchedRecords> awaitRecords(List<PartitionFetch> fetches, int maxWaitMillis) {
+        Timer timer = Time.SYSTEM.timer(maxWaitMillis);
+        if (fetches.isEmpty()) {
+            timer.sleep(maxWaitMillis);
+            return List.of();
+        }
+        while (true) {
+            List<FetchedRecords> results = session.callWithRetries(() -> fetchOnce(fetches, (int) timer.remainingMs()));
+            boolean advanced = IntStream.range(0, fetches.size())
+                    .anyMatch(index ->
+                            results.get(index).nextOffset() > fetches.get(index).offset());
+            sharedWaitMillis = advanced ? 0 : Math.min(2 * sharedWaitMillis + 5, MAX_SHARED_WAIT_MILLIS);
+            timer.update();
+            if (advanced || timer.isExpired()) {
+                return results;
+            }
+        }
+    }
+
+    private List<FetchedRecords> fetchOnce(List<PartitionFetch> fetches, int maxWaitMillis) {
+        arena.releaseAll();
+        session.getMetadata()
+                .loadLeaders(fetches.stream().map(PartitionFetch::partition).toList());
+        Map<Node, FetchRequestData> requests = new LinkedHashMap<>();
+        for (PartitionFetch fetch : fetches) {
+            PartitionLeader leader = findLeader(fetch);
+            addPartition(
+                    requests.computeIfAbsent(leader.broker(), _ -> new FetchRequestData())
+                            .topics(),
+                    fetch,
+                    leader);
+        }
+        int waitMillis = Math.min(maxWaitMillis, requests.size() == 1 ? MAX_WAIT_MILLIS : sharedWaitMillis);
+        List<BrokerCall> calls = new ArrayList<>();
+        requests.forEach((broker, request) -> {
+            request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                    .setMinBytes(1)
+                    .setMaxWaitMs(waitMillis);
+            calls.add(new BrokerCall(broker, new FetchRequest.SimpleBuilder(request)));
+        });
+        session.getClient().executeCalls(calls);
+        Map<PartitionId, PartitionData> responses = collectResponses(calls);
+        return fetches.stream().map(fetch -> readPartition(fetch, responses)).toList();
+    }
+
+    private PartitionLeader findLeader(PartitionFetch fetch) {
+        PartitionLeader leader;
+        try {
+            leader = session.getMetadata().getLeader(fetch.partition());
+        } catch (MissingPartitionException _) {
+            throw new MissingPartitionException(describeFetch(fetch) + " is missing: the partition does not exist");
+        }
+        if (fetch.topicId() != null && !fetch.topicId().equals(leader.topicId().toString())) {
+            throw new MissingPartitionException("%s is missing: the topic was created again, with ID %s instead of %s"
+                    .formatted(describeFetch(fetch), leader.topicId(), fetch.topicId()));
+        }
+        return leader;
+    }
+
+    private void addPartition(List<FetchTopic> topics, PartitionFetch fetch, PartitionLeader leader) {
+        int index = fetch.partition().index();
+        FetchPartition partition = new FetchPartition()
+                .setPartition(index)
+                .setFetchOffset(fetch.offset())
+                .setPartitionMaxBytes(getByteLimit(fetch))
+                .setCurrentLeaderEpoch(leader.epoch());
+        ReadPosition position = positions.get(new PartitionId(leader.topicId(), index));
+        if (position != null && position.offset() == fetch.offset()) {
+            partition.setLastFetchedEpoch(position.leaderEpoch());
+        }
+        if (topics.isEmpty() || !topics.getLast().topicId().equals(leader.topicId())) {
+            topics.add(new FetchTopic().setTopic(fetch.partition().topic()).setTopicId(leader.topicId()));
+        }
+        topics.getLast().partitions().add(partition);
+    }
+
+    private int getByteLimit(PartitionFetch fetch) {
+        return Math.max(fetch.maxBytes(), raisedByteLimits.getOrDefault(fetch.partition(), 0));
+    }
+
+    private static Map<PartitionId, PartitionData> collectResponses(List<BrokerCall> calls) {
+        Map<PartitionId, PartitionData> responses = new HashMap<>();
+        for (BrokerCall call : calls) {
+            FetchResponse response = call.getResponse(FetchResponse.class);
+            response.error().maybeThrow();
+            for (var topic : response.data().responses()) {
+                if (topic.topicId().equals(Uuid.ZERO_UUID)) {
+                    throw new LogException(
+                            Reason.REFUSED, "the broker does not fetch by topic ID; use Kafka 3.1 or later", null);
+                }
+                topic.partitions()
+                        .forEach(partition ->
+                                responses.put(new PartitionId(topic.topicId(), partition.partitionIndex()), partition));
+            }
+        }
+        return responses;
+    }
+
+    private FetchedRecords readPartition(PartitionFetch fetch, Map<PartitionId, PartitionData> responses) {
+        PartitionId id = new PartitionId(
+                session.getMetadata().getLeader(fetch.partition()).topicId(),
+                fetch.partition().index());
+        PartitionData response = Objects.requireNonNull(responses.get(id), "the fetch response omits a partition");
+        checkResponse(fetch, response);
+        CommittedBatches committed = CommittedBatches.parseResponse(response, fetch.offset());
+        if (committed.nextOffset() > fetch.offset()) {
+            positions.put(id, new ReadPosition(committed.nextOffset(), committed.lastLeaderEpoch()));
+        } else if (response.lastStableOffset() > fetch.offset()) {
+            raisedByteLimits.put(fetch.partition(), Math.clamp(2L * getByteLimit(fetch), 1, Integer.MAX_VALUE));
+        }
+        if (committed.batches().size() > 2) {
+            raisedByteLimits.remove(fetch.partition());
+        }
+        return new FetchedRecords(
+                new BatchCursor(committed.batches(), fetch.offset(), decompressor),
+                committed.nextOffset(),
+                response.highWatermark());
+    }
+
+    private static void checkResponse(PartitionFetch fetch, PartitionData response) {
+        Errors error = Errors.forCode(response.errorCode());
+        if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(response)) {
+            throw new LogException(
+                    Reason.DATA_MISSING,
+                    describeFetch(fetch) + " is missing: retention, deletion or truncation removed it",
+                    null);
+        }
+        if (error != Errors.NONE) {
+            throw error.exception(describeFetch(fetch) + ": " + error.message());
+        }
+    }
+
+    private static String describeFetch(PartitionFetch fetch) {
+        return "offset %d in partition %d of topic \"%s\""
+                .formatted(
+                        fetch.offset(),
+                        fetch.partition().index(),
+                        fetch.partition().topic());
+    }
+}

@@ -1,0 +1,253 @@
+package io.bullpen.kafka;
+
+import io.bullpen.environment.log.LogAppender;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.kafka.batch.BatchEncoder;
+import io.bullpen.kafka.batch.PagePool;
+import io.bullpen.kafka.client.BrokerClient;
+import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.LogErrors;
+import io.bullpen.kafka.client.ReceiveArena;
+import io.bullpen.kafka.client.RetryPolicy;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+
+/** The {@link LogService} of a Kafka cluster. */
+public final class KafkaLogService implements LogService {
+    /** A record of 8 MiB and the framing of its batch. */
+    private static final int MAX_MESSAGE_BYTES = (8 << 20) + (64 << 10);
+
+    private final String bootstrapServers;
+    private final AdminClientConfig configuration;
+    private final RetryPolicy retryPolicy;
+    private final CompressionType compression;
+    private final PagePool pagePool = new PagePool();
+    private final Set<ClientSession> sessions = ConcurrentHashMap.newKeySet();
+    private final Admin admin;
+    private final TopicCreator topicCreator;
+
+    /**
+     * Connects on first use. {@code clientProperties} holds Kafka's standard security settings, and {@code
+     * compression.type}: {@code none}, the default, or {@code lz4}.
+     */
+    public KafkaLogService(String bootstrapServers, Map<String, String> clientProperties) {
+        this(bootstrapServers, clientProperties, RetryPolicy.DEFAULT);
+    }
+
+    KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, RetryPolicy retryPolicy) {
+        this.bootstrapServers = bootstrapServers;
+        this.retryPolicy = retryPolicy;
+        compression = parseCompression(clientProperties.getOrDefault(ProducerConfig.COMPRESSION_TYPE_CONFIG, "none"));
+        Map<String, Object> properties = new HashMap<>(clientProperties);
+        properties.remove(ProducerConfig.COMPRESSION_TYPE_CONFIG);
+        properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+        properties.putIfAbsent(AdminClientConfig.CLIENT_ID_CONFIG, "bullpen");
+        properties.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, BrokerClient.REQUEST_TIMEOUT_MILLIS);
+        properties.putIfAbsent(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int)
+                RetryPolicy.DEFAULT.timeout().toMillis());
+        properties.putIfAbsent(AdminClientConfig.RETRY_BACKOFF_MS_CONFIG, 20);
+        properties.putIfAbsent(AdminClientConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
+        try {
+            configuration = new AdminClientConfig(properties);
+            admin = Admin.create(properties);
+        } catch (KafkaException e) {
+            throw new LogException(
+                    Reason.REFUSED,
+                    "invalid Kafka client settings: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
+        }
+        topicCreator = new TopicCreator(admin, openSession(MemoryPool.NONE));
+    }
+
+    @Override
+    public CompletableFuture<Void> createTopic(
+            String topic, int partitionCount, Map<String, String> topicConfiguration) {
+        Map<String, String> settings = new HashMap<>(topicConfiguration);
+        settings.putIfAbsent(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(MAX_MESSAGE_BYTES));
+        return topicCreator.createTopic(
+                new NewTopic(topic, Optional.of(partitionCount), Optional.empty()).configs(settings));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTopic(String topic) {
+        return CompletableFuture.allOf(adaptOptional(
+                "delete topic \"%s\"".formatted(topic),
+                admin.deleteTopics(List.of(topic)).all()));
+    }
+
+    @Override
+    public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        KafkaFuture<Boolean> logAppendTime = admin.describeConfigs(List.of(resource))
+                .all()
+                .thenApply(settings ->
+                        Objects.requireNonNull(settings.get(resource)).get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG))
+                .thenApply(setting -> setting.value().equals(TimestampType.LOG_APPEND_TIME.name));
+        return findTopic(topic)
+                .thenCombine(
+                        adaptOptional("read the settings of topic \"%s\"".formatted(topic), logAppendTime),
+                        (description, setting) ->
+                                description.flatMap(found -> setting.map(value -> new TopicDescription(
+                                        found.topicId().toString(),
+                                        found.partitions().size(),
+                                        value))));
+    }
+
+    @Override
+    public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
+        return findTopic(topic).thenCompose(description -> {
+            int partitionCount = description
+                    .orElseThrow(() ->
+                            new LogException(Reason.DATA_MISSING, "topic \"%s\" does not exist".formatted(topic), null))
+                    .partitions()
+                    .size();
+            // The ends are listed last, so that none is below its start.
+            return listOffsets(topic, partitionCount, OffsetSpec.earliest())
+                    .thenCompose(starts -> listOffsets(topic, partitionCount, OffsetSpec.latest())
+                            .thenApply(ends -> IntStream.range(0, partitionCount)
+                                    .mapToObj(index -> new OffsetRange(starts[index], ends[index]))
+                                    .toList()));
+        });
+    }
+
+    private CompletableFuture<long[]> listOffsets(String topic, int partitionCount, OffsetSpec position) {
+        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+        var request = partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> position));
+        return adaptFuture(
+                        "list the offsets of topic \"%s\"".formatted(topic),
+                        admin.listOffsets(request).all())
+                .thenApply(offsets -> partitions.stream()
+                        .map(offsets::get)
+                        .mapToLong(ListOffsetsResultInfo::offset)
+                        .toArray());
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteRecords(LogPartition partition, long offset) {
+        var request =
+                Map.of(new TopicPartition(partition.topic(), partition.index()), RecordsToDelete.beforeOffset(offset));
+        return adaptFuture(
+                "delete the records of %s below offset %d".formatted(partition, offset),
+                admin.deleteRecords(request).all());
+    }
+
+    @Override
+    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
+        return adaptFuture(
+                "fence %d transactional IDs".formatted(transactionalIds.size()),
+                admin.fenceProducers(transactionalIds).all());
+    }
+
+    @Override
+    public LogReader openReader() {
+        ReceiveArena arena = new ReceiveArena();
+        return new KafkaLogReader(openSession(arena), arena);
+    }
+
+    @Override
+    public CompletableFuture<LogWriter> openWriter(String transactionalId) {
+        return openProducer(
+                "open the writer \"%s\"".formatted(transactionalId),
+                (session, encoder) -> new KafkaLogWriter(session, encoder, transactionalId));
+    }
+
+    public CompletableFuture<LogAppender> openAppender() {
+        return openProducer("open an appender", KafkaLogAppender::new);
+    }
+
+    /** Also closes every reader, writer and appender. */
+    @Override
+    public void close() {
+        sessions.forEach(ClientSession::close);
+        admin.close(Duration.ZERO);
+    }
+
+    private static CompressionType parseCompression(String name) {
+        return switch (name) {
+            case "none", "lz4" -> CompressionType.forName(name);
+            default ->
+                throw new LogException(
+                        Reason.REFUSED,
+                        "compression.type \"%s\" is not supported for writing; use none or lz4".formatted(name),
+                        null);
+        };
+    }
+
+    private <P> CompletableFuture<P> openProducer(
+            String action, BiFunction<ClientSession, BatchEncoder, P> constructor) {
+        ClientSession session = openSession(MemoryPool.NONE);
+        return session.submitOperation(
+                        action, () -> constructor.apply(session, new BatchEncoder(pagePool, compression)))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        session.close();
+                    }
+                });
+    }
+
+    private ClientSession openSession(MemoryPool responseMemory) {
+        ClientSession session = new ClientSession(configuration, retryPolicy, responseMemory, sessions::remove);
+        sessions.add(session);
+        return session;
+    }
+
+    private CompletableFuture<Optional<org.apache.kafka.clients.admin.TopicDescription>> findTopic(String topic) {
+        return adaptOptional(
+                "describe topic \"%s\"".formatted(topic),
+                Objects.requireNonNull(
+                        admin.describeTopics(List.of(topic)).topicNameValues().get(topic)));
+    }
+
+    /** Completes with an empty value if the topic does not exist. */
+    private <T> CompletableFuture<Optional<T>> adaptOptional(String action, KafkaFuture<T> future) {
+        return adaptFuture(action, future).thenApply(Optional::ofNullable).exceptionally(failure -> {
+            LogException translated = LogErrors.translateFailure(action, failure);
+            if (translated.getCause() instanceof UnknownTopicOrPartitionException) {
+                return Optional.empty();
+            }
+            throw translated;
+        });
+    }
+
+    private <T> CompletableFuture<T> adaptFuture(String action, KafkaFuture<T> future) {
+        return future.toCompletionStage().toCompletableFuture().exceptionally(failure -> {
+            throw LogErrors.translateFailure(action + " on Kafka at " + bootstrapServers, failure);
+        });
+    }
+}

@@ -1,0 +1,102 @@
+package io.bullpen.kafka;
+
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.kafka.batch.ProducerIdentity;
+import io.bullpen.kafka.client.ClientSession;
+import java.util.List;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains producer identities, with version 2 of Kafka's transaction protocol. In that version brokers add partitions
+ * to a transaction by themselves, and each transaction has its own epoch, so a delayed request cannot enter a later one.
+ */
+final class TransactionCoordinatorClient {
+    private static final int TRANSACTION_TIMEOUT_MILLIS = 15_000;
+    private static final int REQUIRED_TRANSACTION_VERSION = 2;
+
+    private final ClientSession session;
+    private final @Nullable String transactionalId;
+    private @Nullable Node coordinator;
+
+    TransactionCoordinatorClient(ClientSession session, @Nullable String transactionalId) {
+        this.session = session;
+        this.transactionalId = transactionalId;
+    }
+
+    /** Returns a new identity, after ending the open transaction of any earlier one. */
+    ProducerIdentity initializeProducer() {
+        var request = new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS);
+        var response = callCoordinator(new InitProducerIdRequest.Builder(request), InitProducerIdResponse.class)
+                .data();
+        int version = session.getClient().getFeatureLevel("transaction.version");
+        if (transactionalId != null && version < REQUIRED_TRANSACTION_VERSION) {
+            throw new LogException(
+                    Reason.REFUSED,
+                    "the Kafka cluster has transaction.version=" + version
+                            + ", but exactly-once output needs 2; on Kafka 4.0 or later, run kafka-features.sh upgrade --feature transaction.version=2",
+                    null);
+        }
+        return new ProducerIdentity(transactionalId, response.producerId(), response.producerEpoch());
+    }
+
+    /**
+     * Returns the identity for the next transaction: the next epoch or, when the 16-bit epoch is exhausted, a new
+     * producer ID. The coordinator answers a repeated request with the outcome of the first.
+     */
+    ProducerIdentity commitTransaction(ProducerIdentity producer) {
+        var request = new EndTxnRequestData()
+                .setTransactionalId(transactionalId)
+                .setProducerId(producer.id())
+                .setProducerEpoch(producer.epoch())
+                .setCommitted(true);
+        var response = callCoordinator(
+                        new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true), EndTxnResponse.class)
+                .data();
+        return new ProducerIdentity(transactionalId, response.producerId(), response.producerEpoch());
+    }
+
+    private <R extends AbstractResponse> R callCoordinator(AbstractRequest.Builder<?> request, Class<R> responseType) {
+        return session.callWithRetries(() -> {
+            Node broker = coordinator == null ? findCoordinator() : coordinator;
+            // Any failure makes the next attempt look the coordinator up again.
+            coordinator = null;
+            R response = session.getClient().executeCall(broker, request, responseType);
+            response.errorCounts().keySet().forEach(Errors::maybeThrow);
+            coordinator = broker;
+            return response;
+        });
+    }
+
+    private Node findCoordinator() {
+        Node anyBroker = session.getMetadata().getAnyBroker();
+        if (transactionalId == null) {
+            return anyBroker;
+        }
+        var request = new FindCoordinatorRequestData()
+                .setKeyType(CoordinatorType.TRANSACTION.id())
+                .setCoordinatorKeys(List.of(transactionalId));
+        var found = session.getClient()
+                .executeCall(anyBroker, new FindCoordinatorRequest.Builder(request), FindCoordinatorResponse.class)
+                .coordinators()
+                .getFirst();
+        Errors.forCode(found.errorCode()).maybeThrow();
+        return new Node(found.nodeId(), found.host(), found.port());
+    }
+}

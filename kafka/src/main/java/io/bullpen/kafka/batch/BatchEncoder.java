@@ -1,0 +1,136 @@
+package io.bullpen.kafka.batch;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RecordChunk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+
+/**
+ * Turns {@link EncodedRecords} into record batches. One thread uses it at a time. A record is:
+ *
+ * <pre>
+ * | length: varint | attributes: 0 | timestamp delta: 0 | offset delta: varint | key and value | header count: varint |
+ * </pre>
+ */
+public final class BatchEncoder {
+    /** Two batches fit in a page. Only a batch of one record can be larger. */
+    private static final int MAX_BATCH_BYTES = 500 << 10;
+
+    /** The attributes, the timestamp delta and the header count. */
+    private static final int FIXED_FIELD_BYTES = 3;
+
+    private static final int MAX_RECORD_OVERHEAD_BYTES = FIXED_FIELD_BYTES + 2 * ByteWriter.MAX_VARINT_BYTES;
+
+    private final PagePool pool;
+    private final CompressionType compression;
+    private final UnaryOperator<ByteSlice> compressor;
+    private final ByteWriter records = new ByteWriter();
+    private int recordCount;
+
+    /** {@code compression} is {@code NONE} or {@code LZ4}. */
+    public BatchEncoder(PagePool pool, CompressionType compression) {
+        this.pool = pool;
+        this.compression = compression;
+        compressor = compression == CompressionType.LZ4 ? new Lz4FrameEncoder()::encodeFrame : UnaryOperator.identity();
+    }
+
+    /** Copies {@code chunks} into as few batches as the size limit allows. */
+    public BatchSet encodeChunks(List<RecordChunk> chunks) {
+        Map<LogPartition, List<ByteSlice>> slicesByPartition = new LinkedHashMap<>();
+        for (RecordChunk chunk : chunks) {
+            slicesByPartition
+                    .computeIfAbsent(chunk.partition(), _ -> new ArrayList<>())
+                    .add(chunk.records());
+        }
+        BatchSet batches = new BatchSet(pool);
+        slicesByPartition.forEach((partition, slices) -> encodePartition(partition, slices, batches));
+        return batches;
+    }
+
+    /** Returns for each partition one record with a null key, a null value and the given header. */
+    public BatchSet encodeHeaderRecords(List<LogPartition> partitions, String headerName, ByteSlice headerValue) {
+        ByteWriter record = new ByteWriter();
+        record.writeByte(0); // attributes
+        record.writeVarint(0); // timestamp delta
+        record.writeVarint(0); // offset delta
+        record.writeVarint(-1); // key length
+        record.writeVarint(-1); // value length
+        record.writeVarint(1); // header count
+        record.writeString(headerName);
+        record.writeSlice(headerValue);
+        BatchSet batches = new BatchSet(pool);
+        for (LogPartition partition : partitions) {
+            records.writeSlice(record.toSlice());
+            recordCount = 1;
+            finishBatch(partition, batches);
+        }
+        return batches;
+    }
+
+    private void encodePartition(LogPartition partition, List<ByteSlice> slices, BatchSet batches) {
+        for (ByteSlice slice : slices) {
+            int end = slice.offset() + slice.length();
+            int index = copyRecords(slice.array(), slice.offset(), end);
+            while (index < end) {
+                finishBatch(partition, batches);
+                index = copyRecords(slice.array(), index, end);
+            }
+        }
+        if (recordCount > 0) {
+            finishBatch(partition, batches);
+        }
+    }
+
+    /** Adds records to the open batch until it is full, and returns the index of the first one that remains. */
+    private int copyRecords(byte[] source, int start, int end) {
+        byte[] target = records.getArray();
+        int length = records.getLength();
+        int offsetDelta = recordCount;
+        int index = start;
+        while (index < end) {
+            int bodyLength = ByteReader.getInt(source, index);
+            int maxLength = length + bodyLength + MAX_RECORD_OVERHEAD_BYTES;
+            if (maxLength > MAX_BATCH_BYTES && offsetDelta > 0) {
+                break;
+            }
+            if (maxLength > target.length) {
+                target = records.reserve(maxLength - records.getLength());
+            }
+            length = ByteWriter.putVarint(
+                    target, length, (long) FIXED_FIELD_BYTES + getVarintSize(offsetDelta) + bodyLength);
+            target[length] = 0;
+            target[length + 1] = 0;
+            length = ByteWriter.putVarint(target, length + 2, offsetDelta++);
+            System.arraycopy(source, index + Integer.BYTES, target, length, bodyLength);
+            length += bodyLength;
+            target[length++] = 0;
+            index += Integer.BYTES + bodyLength;
+        }
+        records.setLength(length);
+        recordCount = offsetDelta;
+        return index;
+    }
+
+    /** A batch holds fewer than 2^20 records, so an offset delta takes at most three bytes. */
+    private static int getVarintSize(int offsetDelta) {
+        return offsetDelta < (1 << 6) ? 1 : offsetDelta < (1 << 13) ? 2 : 3;
+    }
+
+    private void finishBatch(LogPartition partition, BatchSet batches) {
+        ByteSlice payload = compressor.apply(records.toSlice());
+        ByteBuffer buffer = batches.allocateBuffer(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + payload.length());
+        buffer.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, payload.array(), payload.offset(), payload.length());
+        batches.addBatch(partition, new OutgoingBatch(buffer, recordCount, compression, System.currentTimeMillis()));
+        records.setLength(0);
+        recordCount = 0;
+    }
+}

@@ -1,0 +1,44 @@
+package io.bullpen.kafka.batch;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * A record batch whose header is written when it is sent. Numbers are big-endian.
+ *
+ * <pre>
+ * | base offset: 8 | length: 4 | leader epoch: 4 | magic: 1 | CRC-32C of the rest: 4 | attributes: 2 |
+ * | last offset delta: 4 | base timestamp: 8 | max timestamp: 8 | producer ID: 8 | producer epoch: 2 |
+ * | base sequence: 4 | record count: 4 | records |
+ * </pre>
+ */
+public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType compression, long timestampMillis) {
+    private static final int TRANSACTIONAL_FLAG = 0x10;
+    private static final int ATTRIBUTES_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+
+    /** Writes the header and returns the complete batch. */
+    public MemoryRecords sealRecords(ProducerIdentity producer, int baseSequence) {
+        buffer.duplicate()
+                .putLong(0)
+                .putInt(buffer.limit() - MemoryRecords.LOG_OVERHEAD)
+                .putInt(RecordBatch.NO_PARTITION_LEADER_EPOCH)
+                .put(RecordBatch.MAGIC_VALUE_V2)
+                .putInt(0)
+                .putShort((short) (compression.id | (producer.transactionalId() == null ? 0 : TRANSACTIONAL_FLAG)))
+                .putInt(recordCount - 1)
+                .putLong(timestampMillis)
+                .putLong(timestampMillis)
+                .putLong(producer.id())
+                .putShort(producer.epoch())
+                .putInt(baseSequence)
+                .putInt(recordCount);
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.duplicate().position(ATTRIBUTES_OFFSET));
+        buffer.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue());
+        return MemoryRecords.readableRecords(buffer.duplicate());
+    }
+}

@@ -1,0 +1,61 @@
+package io.bullpen.kafka.client;
+
+import java.util.Objects;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.jspecify.annotations.Nullable;
+
+/** A request to one broker and, after {@link BrokerClient#executeCalls}, its outcome. */
+public final class BrokerCall {
+    private final Node broker;
+    private final AbstractRequest.Builder<?> request;
+    private @Nullable AbstractResponse response;
+    private @Nullable RuntimeException failure;
+
+    public BrokerCall(Node broker, AbstractRequest.Builder<?> request) {
+        this.broker = broker;
+        this.request = request;
+    }
+
+    /** Returns the response, or throws the reason why there is none. */
+    public <R extends AbstractResponse> R getResponse(Class<R> type) {
+        if (failure != null) {
+            throw failure;
+        }
+        return type.cast(Objects.requireNonNull(response));
+    }
+
+    Node getBroker() {
+        return broker;
+    }
+
+    String getAddress() {
+        return broker.host() + ":" + broker.port();
+    }
+
+    AbstractRequest.Builder<?> getRequest() {
+        return request;
+    }
+
+    boolean isDone() {
+        return response != null || failure != null;
+    }
+
+    void onResponse(ClientResponse outcome) {
+        if (outcome.hasResponse()) {
+            response = outcome.responseBody();
+        } else {
+            onFailure(outcome.versionMismatch());
+        }
+    }
+
+    /** Without a {@code permanentCause}, the failure can be retried. */
+    void onFailure(@Nullable RuntimeException permanentCause) {
+        failure = permanentCause != null
+                ? permanentCause
+                : new DisconnectException("the Kafka broker at %s does not answer".formatted(getAddress()));
+    }
+}

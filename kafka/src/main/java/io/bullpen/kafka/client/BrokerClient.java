@@ -1,0 +1,157 @@
+package io.bullpen.kafka.client;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/** Blocking requests over one connection per broker, with the configured TLS and SASL. Owned by one thread. */
+public final class BrokerClient implements AutoCloseable {
+    /** After this long without a response, a broker counts as failed and its partitions' leaders are looked up again. */
+    public static final int REQUEST_TIMEOUT_MILLIS = 5000;
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+    private static final int RECONNECT_BACKOFF_MILLIS = 20;
+    private static final int TIMEOUT_CHECK_MILLIS = 500;
+
+    private final Metrics metrics = new Metrics();
+    private final ApiVersions apiVersions = new ApiVersions();
+    private final Map<String, Node> connectionsByAddress = new HashMap<>();
+    private final NetworkClient network;
+    private volatile boolean cancelled;
+
+    public BrokerClient(AdminClientConfig configuration, MemoryPool responseMemory) {
+        LogContext logContext = new LogContext();
+        Selector selector = new Selector(
+                NetworkReceive.UNLIMITED,
+                Selector.NO_IDLE_TIMEOUT_MS,
+                metrics,
+                Time.SYSTEM,
+                "bullpen",
+                Map.of(),
+                /* metricsPerConnection= */ false,
+                /* recordTimePerConnection= */ false,
+                ClientUtils.createChannelBuilder(configuration, Time.SYSTEM, logContext),
+                responseMemory,
+                logContext);
+        network = new NetworkClient(
+                selector,
+                new ManualMetadataUpdater(),
+                configuration.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+                /* maxInFlightRequestsPerConnection= */ Integer.MAX_VALUE,
+                RECONNECT_BACKOFF_MILLIS,
+                RECONNECT_BACKOFF_MILLIS,
+                Selectable.USE_DEFAULT_BUFFER_SIZE,
+                Selectable.USE_DEFAULT_BUFFER_SIZE,
+                /* defaultRequestTimeoutMs= */ CONNECT_TIMEOUT_MILLIS,
+                CONNECT_TIMEOUT_MILLIS,
+                CONNECT_TIMEOUT_MILLIS,
+                Time.SYSTEM,
+                /* discoverBrokerVersions= */ true,
+                apiVersions,
+                logContext,
+                MetadataRecoveryStrategy.NONE,
+                BootstrapConfiguration.DISABLED,
+                /* metadataClusterCheckEnable= */ false);
+    }
+
+    /** Sends {@code calls}, pipelined and in order for each broker, and returns when each has an outcome. */
+    public void executeCalls(List<BrokerCall> calls) {
+        Map<Node, Deque<BrokerCall>> unsentCalls = new LinkedHashMap<>();
+        for (BrokerCall call : calls) {
+            unsentCalls
+                    .computeIfAbsent(findConnection(call), _ -> new ArrayDeque<>())
+                    .add(call);
+        }
+        while (true) {
+            if (cancelled) {
+                throw new IllegalStateException("the client is closed");
+            }
+            long now = Time.SYSTEM.milliseconds();
+            long timeoutMillis = TIMEOUT_CHECK_MILLIS;
+            for (var entry : unsentCalls.entrySet()) {
+                timeoutMillis = Math.min(timeoutMillis, sendCalls(entry.getKey(), entry.getValue(), now));
+            }
+            if (calls.stream().allMatch(BrokerCall::isDone)) {
+                return;
+            }
+            network.poll(timeoutMillis, now);
+        }
+    }
+
+    public <R extends AbstractResponse> R executeCall(
+            Node broker, AbstractRequest.Builder<?> request, Class<R> responseType) {
+        BrokerCall call = new BrokerCall(broker, request);
+        executeCalls(List.of(call));
+        return call.getResponse(responseType);
+    }
+
+    /** Returns the cluster's level of a feature as the connected brokers report it, or 0. */
+    public int getFeatureLevel(String feature) {
+        Map<String, Short> levels = apiVersions.getFinalizedFeaturesInfo().finalizedFeatures;
+        return levels == null ? 0 : levels.getOrDefault(feature, (short) 0);
+    }
+
+    /** Makes the current and all later calls throw, and sends no more bytes. Any thread may call it. */
+    public void cancelCalls() {
+        cancelled = true;
+        network.wakeup();
+    }
+
+    @Override
+    public void close() {
+        network.close();
+        metrics.close();
+    }
+
+    /** Connections are identified by address, so the one to a bootstrap server also serves that broker's partitions. */
+    private Node findConnection(BrokerCall call) {
+        int nextId = connectionsByAddress.size();
+        return connectionsByAddress.computeIfAbsent(
+                call.getAddress(),
+                _ -> new Node(nextId, call.getBroker().host(), call.getBroker().port()));
+    }
+
+    /** Sends what the connection accepts, and returns the time in milliseconds until a quota allows more. */
+    private long sendCalls(Node connection, Deque<BrokerCall> calls, long now) {
+        while (!calls.isEmpty()) {
+            if (network.ready(connection, now)) {
+                BrokerCall call = calls.remove();
+                network.send(
+                        network.newClientRequest(
+                                connection.idString(),
+                                call.getRequest(),
+                                now,
+                                true,
+                                REQUEST_TIMEOUT_MILLIS,
+                                call::onResponse),
+                        now);
+            } else if (network.connectionFailed(connection)) {
+                calls.remove().onFailure(network.authenticationException(connection));
+            } else {
+                long throttleMillis = network.throttleDelayMs(connection, now);
+                return throttleMillis > 0 ? throttleMillis : Long.MAX_VALUE;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+}

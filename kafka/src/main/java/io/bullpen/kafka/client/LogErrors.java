@@ -1,0 +1,45 @@
+package io.bullpen.kafka.client;
+
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogException.Reason;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+
+/** Translates the exceptions of kafka-clients. */
+public final class LogErrors {
+    private LogErrors() {}
+
+    /** {@code action} completes the sentence "cannot ...". */
+    public static LogException translateFailure(String action, Throwable failure) {
+        if (failure instanceof LogException translated) {
+            return translated;
+        }
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return translateFailure(action, failure.getCause());
+        }
+        return new LogException(findReason(failure), "cannot %s: %s".formatted(action, failure.getMessage()), failure);
+    }
+
+    private static Reason findReason(Throwable failure) {
+        return switch (failure) {
+            case ProducerFencedException _, InvalidProducerEpochException _, InvalidPidMappingException _ ->
+                Reason.FENCED;
+            case OffsetOutOfRangeException _, MissingPartitionException _ -> Reason.DATA_MISSING;
+            // The first is also the superclass of authentication, authorization and version errors.
+            case InvalidConfigurationException _,
+                    ConfigException _,
+                    InvalidPartitionsException _,
+                    PolicyViolationException _,
+                    RecordTooLargeException _ -> Reason.REFUSED;
+            default -> Reason.UNAVAILABLE;
+        };
+    }
+}

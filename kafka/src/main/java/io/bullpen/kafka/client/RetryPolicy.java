@@ -1,0 +1,43 @@
+package io.bullpen.kafka.client;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How long an operation is retried.
+ *
+ * @param propagationTimeout how long every answer must lack a partition before it counts as missing
+ */
+public record RetryPolicy(Duration timeout, Duration propagationTimeout) {
+    public static final RetryPolicy DEFAULT = new RetryPolicy(Duration.ofSeconds(20), Duration.ofSeconds(5));
+
+    private static final Logger LOG = LoggerFactory.getLogger(RetryPolicy.class);
+    private static final long MAX_BACKOFF_MILLIS = 100;
+
+    /** Repeats {@code attempt} while it throws {@link RetriableException}, and rethrows the last one at the timeout. */
+    public <T> T callWithRetries(Supplier<T> attempt) {
+        Timer timer = Time.SYSTEM.timer(timeout);
+        // Counts backoff rather than elapsed time, so that a pause of this process cannot confirm a single stale
+        // answer.
+        long missingMillis = 0;
+        for (long backoffMillis = 2; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+            try {
+                return attempt.get();
+            } catch (RetriableException e) {
+                timer.update();
+                boolean missing = e instanceof MissingPartitionException;
+                missingMillis = missing ? missingMillis + backoffMillis : 0;
+                if (missing ? missingMillis > propagationTimeout.toMillis() : timer.isExpired()) {
+                    throw e;
+                }
+                LOG.debug("Retrying in {} ms after {}", backoffMillis, e.toString());
+                Time.SYSTEM.sleep(backoffMillis);
+            }
+        }
+    }
+}
