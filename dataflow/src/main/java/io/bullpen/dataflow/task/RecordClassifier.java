@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.formats.RowDecoder;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.time.DateTimeException;
