@@ -80,14 +80,14 @@ public final class SqlScript {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 
-    private static List<Token> findParameters(String script) {
+    public static List<Token> findParameters(String script) {
         return Stream.generate(new Lexer(script, 0)::readToken)
                 .takeWhile(token -> token.kind() != Token.Kind.END)
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
                 .toList();
     }
 
-    private static int parseParameterNumber(Token parameter) {
+    public static int parseParameterNumber(Token parameter) {
         String digits = parameter.value().substring(1);
         int number = digits.length() > 5 ? 0 : Integer.parseInt(digits);
         if (number < 1 || number > MAX_PARAMETER_NUMBER) {

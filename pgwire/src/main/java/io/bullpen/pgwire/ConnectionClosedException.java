@@ -1,0 +1,8 @@
+package io.bullpen.pgwire;
+
+/** Ends the thread of a connection whose socket has closed. */
+final class ConnectionClosedException extends RuntimeException {
+    ConnectionClosedException() {
+        super("the client connection is closed");
+    }
+}

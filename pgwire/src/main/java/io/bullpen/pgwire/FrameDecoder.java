@@ -1,0 +1,58 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+
+/**
+ * Splits the client's bytes into messages, and refuses an oversized one before buffering it.
+ *
+ * <pre>
+ * | type: byte, absent until after the startup message | length: int32, including itself | body |
+ * </pre>
+ */
+final class FrameDecoder extends ByteToMessageDecoder {
+    private static final int MAX_STARTUP_BYTES = 10_000;
+    private static final int MAX_MESSAGE_BYTES = 32 << 20;
+
+    private boolean started;
+    private boolean failed;
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        if (failed) {
+            input.skipBytes(input.readableBytes());
+            return;
+        }
+        int typeBytes = started ? 1 : 0;
+        if (input.readableBytes() < typeBytes + Integer.BYTES) {
+            return;
+        }
+        int length = input.getInt(input.readerIndex() + typeBytes);
+        checkLength(length);
+        if (input.readableBytes() < typeBytes + length) {
+            return;
+        }
+        char type = started ? (char) input.readUnsignedByte() : FrontendMessage.UNTYPED;
+        input.skipBytes(Integer.BYTES);
+        started = started || !Handshake.isEncryptionRequest(input.getInt(input.readerIndex()));
+        byte[] body = new byte[length - Integer.BYTES];
+        input.readBytes(body);
+        output.add(new FrontendMessage(type, body));
+    }
+
+    private void checkLength(int length) {
+        int minLength = started ? Integer.BYTES : 2 * Integer.BYTES;
+        int maxLength = started ? MAX_MESSAGE_BYTES : MAX_STARTUP_BYTES;
+        if (length < minLength || length > maxLength) {
+            failed = true;
+            throw new QueryException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "PostgreSQL protocol message has length %d; expected %d to %d bytes"
+                            .formatted(length, minLength, maxLength));
+        }
+    }
+}

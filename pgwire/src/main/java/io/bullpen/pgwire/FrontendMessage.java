@@ -1,0 +1,103 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A message from the client, with a read position. Reading beyond its end is a protocol violation. */
+final class FrontendMessage {
+    /** The type of the messages that have no type byte: startup, encryption and cancel requests. */
+    static final char UNTYPED = 0;
+
+    private final char type;
+    private final byte[] body;
+    private final ByteBuffer buffer;
+
+    FrontendMessage(char type, byte[] body) {
+        this.type = type;
+        this.body = body;
+        this.buffer = ByteBuffer.wrap(body);
+    }
+
+    static String decodeUtf8(byte[] bytes) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            throw new QueryException(
+                    SqlState.INVALID_TEXT_REPRESENTATION, "text is not valid UTF-8; set the client encoding to UTF8");
+        }
+    }
+
+    char getType() {
+        return type;
+    }
+
+    byte[] getBody() {
+        return body;
+    }
+
+    boolean hasRemaining() {
+        return buffer.hasRemaining();
+    }
+
+    char readByte() {
+        return (char) Byte.toUnsignedInt(requireBytes(Byte.BYTES).get());
+    }
+
+    int readUnsignedShort() {
+        return Short.toUnsignedInt(requireBytes(Short.BYTES).getShort());
+    }
+
+    int readInt() {
+        return requireBytes(Integer.BYTES).getInt();
+    }
+
+    long readLong() {
+        return requireBytes(Long.BYTES).getLong();
+    }
+
+    String readString() {
+        int start = buffer.position();
+        int length = 0;
+        while (readByte() != 0) {
+            length++;
+        }
+        return decodeUtf8(Arrays.copyOfRange(body, start, start + length));
+    }
+
+    /** Reads a length-prefixed value; length -1 is SQL NULL. */
+    byte @Nullable [] readValue() {
+        int length = readInt();
+        if (length == -1) {
+            return null;
+        }
+        requireBytes(length);
+        byte[] value = new byte[length];
+        buffer.get(value);
+        return value;
+    }
+
+    /** Reads a 16-bit count, then that many elements. {@code elementReader} receives the index of each. */
+    <T> List<T> readList(IntFunction<T> elementReader) {
+        return IntStream.range(0, readUnsignedShort()).mapToObj(elementReader).toList();
+    }
+
+    private ByteBuffer requireBytes(int byteCount) {
+        if (byteCount < 0 || byteCount > buffer.remaining()) {
+            throw new QueryException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "message has a field of %d bytes, but %d bytes remain".formatted(byteCount, buffer.remaining()));
+        }
+        return buffer;
+    }
+}

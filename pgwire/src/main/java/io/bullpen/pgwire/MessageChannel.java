@@ -1,0 +1,143 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Blocking reads and writes on a Netty channel, for the connection's thread. Both directions are bounded: the socket
+ * is not read while the inbound queue is full, and {@link #awaitCapacity} blocks while the client is not reading.
+ */
+final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MessageChannel.class);
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
+    private static final int MESSAGE_OVERHEAD_BYTES = 128;
+    private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
+
+    private final Channel socket;
+    private final Cancellation cancellation = new Cancellation();
+    private ByteBuf output = Unpooled.buffer();
+
+    // Guarded by this.
+    private final Queue<FrontendMessage> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable RuntimeException inputFailure;
+
+    MessageChannel(Channel socket) {
+        this.socket = socket;
+    }
+
+    Channel getSocket() {
+        return socket;
+    }
+
+    Cancellation getCancellation() {
+        return cancellation;
+    }
+
+    synchronized FrontendMessage readMessage() throws InterruptedException {
+        while (queue.isEmpty()) {
+            if (inputFailure != null) {
+                throw inputFailure;
+            }
+            wait();
+        }
+        FrontendMessage message = queue.remove();
+        addQueuedBytes(-estimateBytes(message));
+        return message;
+    }
+
+    /** Buffers {@code message} without blocking. */
+    void write(BackendMessage message) {
+        int start = output.writerIndex();
+        try {
+            message.encode(output);
+        } catch (RuntimeException e) {
+            // A partial message would corrupt the error response that follows it.
+            output.writerIndex(start);
+            throw e;
+        }
+        if (output.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
+            flush();
+        }
+    }
+
+    void flush() {
+        sendOutput(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    void flushAndClose() {
+        sendOutput(ChannelFutureListener.CLOSE);
+    }
+
+    /** Blocks until the unsent bytes are below Netty's write buffer limit. */
+    synchronized void awaitCapacity() throws InterruptedException {
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        while (!socket.isWritable()) {
+            if (!socket.isActive()) {
+                throw new ConnectionClosedException();
+            }
+            wait();
+        }
+    }
+
+    @Override
+    protected synchronized void channelRead0(ChannelHandlerContext context, FrontendMessage message) {
+        queue.add(message);
+        addQueuedBytes(estimateBytes(message));
+        notifyAll();
+    }
+
+    @Override
+    public synchronized void channelWritabilityChanged(ChannelHandlerContext context) {
+        notifyAll();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failInput(new ConnectionClosedException());
+        cancellation.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        if (failure.getCause() instanceof QueryException violation) {
+            failInput(violation);
+        } else {
+            LOGGER.debug("SQL connection from {} failed", socket.remoteAddress(), failure);
+            var _ = context.close();
+        }
+    }
+
+    private void sendOutput(ChannelFutureListener listener) {
+        if (socket.isActive()) {
+            var _ = socket.writeAndFlush(output).addListener(listener);
+        }
+        output = Unpooled.buffer();
+    }
+
+    private synchronized void failInput(RuntimeException failure) {
+        inputFailure = failure;
+        notifyAll();
+    }
+
+    private void addQueuedBytes(int byteCount) {
+        queuedBytes += byteCount;
+        socket.config().setAutoRead(queuedBytes < MAX_QUEUED_BYTES);
+    }
+
+    private static int estimateBytes(FrontendMessage message) {
+        return message.getBody().length + MESSAGE_OVERHEAD_BYTES;
+    }
+}

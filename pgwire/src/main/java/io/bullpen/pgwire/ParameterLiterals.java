@@ -1,0 +1,73 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.SqlScript;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * Converts parameter values to SQL literals. A string is quoted, and any other value is parsed and printed again, so a
+ * value is always exactly one literal.
+ */
+final class ParameterLiterals {
+    private static final Instant BINARY_EPOCH = Instant.EPOCH.plus(WireType.EPOCH_MICROS, ChronoUnit.MICROS);
+
+    private ParameterLiterals() {}
+
+    static String convertText(WireType type, String text) {
+        return switch (type) {
+            case BOOL -> ValueText.parseValue(text, SqlType.BOOLEAN).toString();
+            case INT2, INT4 -> ValueText.parseValue(text, SqlType.INT).toString();
+            case INT8 -> ValueText.parseValue(text, SqlType.BIGINT).toString();
+            case NUMERIC -> ValueText.parseNumber(text).toPlainString();
+            case FLOAT4, FLOAT8 -> {
+                // Only a literal with an exponent is a DOUBLE.
+                String number = ValueText.parseValue(text, SqlType.DOUBLE).toString();
+                yield number.contains("E") ? number : number + "E0";
+            }
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                "TIMESTAMP '" + ValueText.formatTimestamp(ValueText.parseTimestamp(text)) + "'";
+            case TEXT, VARCHAR, BPCHAR, UNKNOWN -> SqlScript.quoteString(text);
+        };
+    }
+
+    static String convertBinary(WireType type, byte[] bytes) {
+        if (type.getByteCount() > 0 && bytes.length != type.getByteCount()) {
+            throw new QueryException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "binary %s parameter has %d bytes; expected %d".formatted(type, bytes.length, type.getByteCount()));
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        Object value = switch (type) {
+            case BOOL -> buffer.get() != 0;
+            case INT2 -> buffer.getShort();
+            case INT4 -> buffer.getInt();
+            case INT8 -> buffer.getLong();
+            case NUMERIC -> NumericCodec.read(bytes);
+            case FLOAT4 -> buffer.getFloat();
+            case FLOAT8 -> buffer.getDouble();
+            case DATE -> LocalDate.ofInstant(BINARY_EPOCH, ZoneOffset.UTC).plusDays(buffer.getInt());
+            case TIMESTAMP, TIMESTAMPTZ -> BINARY_EPOCH.plus(buffer.getLong(), ChronoUnit.MICROS);
+            case TEXT, VARCHAR, BPCHAR, UNKNOWN -> FrontendMessage.decodeUtf8(bytes);
+        };
+        return convertText(type, value.toString());
+    }
+
+    /** Returns a literal that has {@code type}, with which a statement is described before its values are known. */
+    static String createSample(WireType type) {
+        return convertText(
+                type,
+                switch (type) {
+                    case INT8 -> Long.toString(1L << Integer.SIZE);
+                    case NUMERIC -> "1.0";
+                    case DATE, TIMESTAMP, TIMESTAMPTZ -> "2000-01-01 00:00:00.000001";
+                    default -> "1";
+                });
+    }
+}

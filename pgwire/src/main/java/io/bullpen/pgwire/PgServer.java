@@ -1,0 +1,105 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.session.SqlService;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Serves a {@link SqlService} to PostgreSQL clients. */
+public final class PgServer implements AutoCloseable {
+    private static final int MAX_CONNECTIONS = 1_000;
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final EventLoopGroup eventLoops;
+    private final int port;
+
+    private PgServer(EventLoopGroup eventLoops, int port) {
+        this.eventLoops = eventLoops;
+        this.port = port;
+    }
+
+    /**
+     * Listens on {@code address}; port 0 selects a free port.
+     *
+     * @throws UncheckedIOException with a message for the user, if the address cannot be bound
+     */
+    public static PgServer start(InetSocketAddress address, SqlService service) {
+        EventLoopGroup eventLoops =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("pgwire"), NioIoHandler.newFactory());
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ConnectionInitializer(service))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            stopEventLoops(eventLoops);
+            throw new UncheckedIOException(
+                    "cannot listen for SQL clients on %s:%d (%s); stop the process that uses the port, or choose another"
+                            .formatted(
+                                    address.getHostString(),
+                                    address.getPort(),
+                                    binding.cause().getMessage()),
+                    new IOException(binding.cause()));
+        }
+        return new PgServer(eventLoops, ((InetSocketAddress) binding.channel().localAddress()).getPort());
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    /** Closes every connection, which cancels its statement. */
+    @Override
+    public void close() {
+        stopEventLoops(eventLoops);
+    }
+
+    private static void stopEventLoops(EventLoopGroup eventLoops) {
+        var _ = eventLoops
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly();
+    }
+
+    private static final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
+        private final SqlService service;
+        private final CancelRegistry cancelRegistry = new CancelRegistry();
+        private final AtomicInteger connectionCount = new AtomicInteger();
+
+        ConnectionInitializer(SqlService service) {
+            this.service = service;
+        }
+
+        @Override
+        protected void initChannel(SocketChannel socket) {
+            MessageChannel channel = new MessageChannel(socket);
+            socket.pipeline().addLast(new FrameDecoder(), channel);
+            var _ = socket.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+            if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
+                channel.write(BackendMessage.ofFatalError(new QueryException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the coordinator has %d SQL connections; close some first".formatted(MAX_CONNECTIONS))));
+                channel.flushAndClose();
+                return;
+            }
+            Thread.ofVirtual()
+                    .name("sql-" + socket.remoteAddress())
+                    .start(new ClientConnection(channel, service, cancelRegistry));
+        }
+    }
+}

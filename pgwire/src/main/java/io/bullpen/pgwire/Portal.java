@@ -1,0 +1,96 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.session.Execution;
+import io.bullpen.session.Result;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a command. A row limit suspends it, and the next Execute message resumes it. */
+final class Portal implements AutoCloseable {
+    static final int NO_ROW_LIMIT = 0;
+
+    private final Execution.@Nullable Action action;
+    private final RowFormat format;
+    private final UnaryOperator<QueryException> errorMapper;
+    private final Queue<List<@Nullable Object>> pendingRows = new ArrayDeque<>();
+    private @Nullable Result result;
+
+    /** Creates a portal for {@code action}, which is null for SQL text without a statement. */
+    Portal(Execution.@Nullable Action action, RowFormat format, UnaryOperator<QueryException> errorMapper) {
+        this.action = action;
+        this.format = format;
+        this.errorMapper = errorMapper;
+    }
+
+    RowFormat getFormat() {
+        return format;
+    }
+
+    void execute(MessageChannel channel, int rowLimit, Consumer<Result.Deallocation> deallocator) {
+        try {
+            channel.getCancellation()
+                    .runCancellable(() -> channel.write(transferResult(channel, rowLimit, deallocator)));
+        } catch (QueryException e) {
+            throw errorMapper.apply(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (result instanceof Result.Rows rows) {
+            rows.cursor().close();
+        } else if (result instanceof Result.CopyOut copy) {
+            copy.lines().close();
+        }
+    }
+
+    /** Returns the message that ends this Execute. */
+    private BackendMessage transferResult(
+            MessageChannel channel, int rowLimit, Consumer<Result.Deallocation> deallocator)
+            throws InterruptedException {
+        if (action == null) {
+            return BackendMessage.EMPTY_QUERY_RESPONSE;
+        }
+        if (result == null) {
+            result = action.execute();
+        }
+        return switch (result) {
+            case Result.Completion completion -> complete(completion);
+            case Result.CopyIn copy -> complete(CopyProtocol.receiveData(channel, copy));
+            case Result.CopyOut copy -> complete(CopyProtocol.sendData(channel, copy));
+            case Result.Rows rows -> sendRows(channel, rows, rowLimit);
+            case Result.Deallocation request -> {
+                deallocator.accept(request);
+                yield complete(new Result.Completion(request.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE"));
+            }
+        };
+    }
+
+    private BackendMessage sendRows(MessageChannel channel, Result.Rows rows, int rowLimit)
+            throws InterruptedException {
+        for (long rowCount = 0; rowLimit <= NO_ROW_LIMIT || rowCount < rowLimit; rowCount++) {
+            if (pendingRows.isEmpty()) {
+                // The cursor may block indefinitely, so the client first receives the earlier rows.
+                channel.flush();
+                pendingRows.addAll(rows.cursor().readBatch());
+            }
+            if (pendingRows.isEmpty()) {
+                return complete(new Result.Completion("SELECT " + rowCount));
+            }
+            channel.awaitCapacity();
+            channel.write(BackendMessage.ofDataRow(format, pendingRows.remove()));
+        }
+        return BackendMessage.PORTAL_SUSPENDED;
+    }
+
+    private BackendMessage complete(Result.Completion completion) {
+        close();
+        result = completion;
+        return BackendMessage.ofCommandComplete(completion.tag());
+    }
+}

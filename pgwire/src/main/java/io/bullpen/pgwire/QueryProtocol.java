@@ -1,0 +1,201 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.session.Command;
+import io.bullpen.session.Execution;
+import io.bullpen.session.Result;
+import io.bullpen.session.SqlSession;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The simple and extended query protocols of one authenticated connection. */
+final class QueryProtocol implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryProtocol.class);
+    private static final int MAX_NAMED_OBJECTS = 10_000;
+    private static final String STATEMENT = "prepared statement";
+    private static final String PORTAL = "portal";
+
+    private final MessageChannel channel;
+    private final SqlSession session;
+    private final Map<String, PreparedCommand> statements = new HashMap<>();
+    private final Map<String, Portal> portals = new HashMap<>();
+    private final Map<String, String> reportedSettings = new HashMap<>();
+    private boolean skippingUntilSync;
+
+    QueryProtocol(MessageChannel channel, SqlSession session) {
+        this.channel = channel;
+        this.session = session;
+    }
+
+    /** Returns when the client sends Terminate, and throws the errors that end a connection. */
+    void serveMessages() throws InterruptedException {
+        reportReady();
+        for (FrontendMessage message = channel.readMessage();
+                message.getType() != 'X';
+                message = channel.readMessage()) {
+            boolean endsRequest = message.getType() == 'S' || (message.getType() == 'Q' && !skippingUntilSync);
+            if (!skippingUntilSync) {
+                handleMessage(message);
+            }
+            if (endsRequest) {
+                reportReady();
+            }
+            channel.awaitCapacity();
+        }
+    }
+
+    @Override
+    public void close() {
+        closePortals();
+    }
+
+    private void handleMessage(FrontendMessage message) {
+        try {
+            dispatchMessage(message);
+        } catch (ConnectionClosedException e) {
+            throw e;
+        } catch (QueryException e) {
+            // Closing after a loss of leadership makes a connection pool reconnect, which reaches the new leader.
+            if (e.getState() == SqlState.PROTOCOL_VIOLATION || e.getState() == SqlState.CANNOT_CONNECT_NOW) {
+                throw e;
+            }
+            reportError(e);
+        } catch (RuntimeException | AssertionError e) {
+            LOGGER.error("A SQL statement failed unexpectedly", e);
+            reportError(new QueryException(SqlState.INTERNAL_ERROR, "internal error: " + e));
+        }
+    }
+
+    private void dispatchMessage(FrontendMessage message) {
+        switch (message.getType()) {
+            case 'Q' -> executeSimpleQuery(message.readString());
+            case 'P' -> prepareStatement(message);
+            case 'B' -> bindPortal(message);
+            case 'D' -> describeObject(message);
+            case 'E' ->
+                findObject(portals, PORTAL, message.readString())
+                        .execute(channel, message.readInt(), this::releaseStatements);
+            case 'C' -> closeObject(message);
+            case 'H' -> channel.flush();
+            case 'S', 'd', 'c', 'f' -> {
+                // The caller answers Sync. COPY messages continue to arrive after their statement has failed.
+            }
+            default ->
+                throw new QueryException(
+                        SqlState.PROTOCOL_VIOLATION, "unsupported message type '%c'".formatted(message.getType()));
+        }
+    }
+
+    private void executeSimpleQuery(String sql) {
+        List<Command> commands = session.parseCommands(sql);
+        if (commands.isEmpty()) {
+            channel.write(BackendMessage.EMPTY_QUERY_RESPONSE);
+        }
+        for (Command command : commands) {
+            Execution execution = command.prepareExecution();
+            RowFormat format = new RowFormat(execution.columns(), FormatCodes.TEXT);
+            if (!format.columns().isEmpty()) {
+                channel.write(BackendMessage.ofRowDescription(format));
+            }
+            try (Portal portal = new Portal(execution.action(), format, UnaryOperator.identity())) {
+                portal.execute(channel, Portal.NO_ROW_LIMIT, this::releaseStatements);
+            }
+        }
+    }
+
+    private void prepareStatement(FrontendMessage message) {
+        String name = message.readString();
+        String sql = message.readString();
+        List<WireType> types = message.readList(_ -> WireType.ofParameter(message.readInt()));
+        checkCapacity(statements, STATEMENT, name);
+        statements.put(name, new PreparedCommand(session, sql, types));
+        channel.write(BackendMessage.PARSE_COMPLETE);
+    }
+
+    private void bindPortal(FrontendMessage message) {
+        String name = message.readString();
+        PreparedCommand statement = findObject(statements, STATEMENT, message.readString());
+        checkCapacity(portals, PORTAL, name);
+        closePortal(name);
+        portals.put(name, statement.bindPortal(message));
+        channel.write(BackendMessage.BIND_COMPLETE);
+    }
+
+    private void describeObject(FrontendMessage message) {
+        RowFormat format;
+        if (message.readByte() == 'S') {
+            PreparedCommand statement = findObject(statements, STATEMENT, message.readString());
+            format = new RowFormat(statement.describeColumns(), FormatCodes.TEXT);
+            channel.write(BackendMessage.ofParameterDescription(statement.getParameterTypes()));
+        } else {
+            format = findObject(portals, PORTAL, message.readString()).getFormat();
+        }
+        channel.write(format.columns().isEmpty() ? BackendMessage.NO_DATA : BackendMessage.ofRowDescription(format));
+    }
+
+    private void closeObject(FrontendMessage message) {
+        if (message.readByte() == 'S') {
+            statements.remove(message.readString());
+        } else {
+            closePortal(message.readString());
+        }
+        channel.write(BackendMessage.CLOSE_COMPLETE);
+    }
+
+    private void releaseStatements(Result.Deallocation request) {
+        statements.keySet().removeIf(name -> request.name() == null || name.equals(request.name()));
+    }
+
+    private void reportError(QueryException error) {
+        channel.write(BackendMessage.ofError(error));
+        channel.flush();
+        skippingUntilSync = true;
+    }
+
+    private void reportReady() {
+        skippingUntilSync = false;
+        if (!session.isInTransactionBlock()) {
+            closePortals();
+        }
+        session.getReportedSettings().forEach((name, value) -> {
+            if (!value.equals(reportedSettings.put(name, value))) {
+                channel.write(BackendMessage.ofParameterStatus(name, value));
+            }
+        });
+        channel.write(BackendMessage.ofReadyForQuery(session.isInTransactionBlock()));
+        channel.flush();
+    }
+
+    private void closePortal(String name) {
+        Portal portal = portals.remove(name);
+        if (portal != null) {
+            portal.close();
+        }
+    }
+
+    private void closePortals() {
+        portals.values().forEach(Portal::close);
+        portals.clear();
+    }
+
+    private static void checkCapacity(Map<String, ?> objects, String kind, String name) {
+        if (objects.size() >= MAX_NAMED_OBJECTS && !objects.containsKey(name)) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the connection has %d %ss; close some before creating another".formatted(objects.size(), kind));
+        }
+    }
+
+    private static <T> T findObject(Map<String, T> objects, String kind, String name) {
+        T object = objects.get(name);
+        if (object == null) {
+            throw new QueryException(SqlState.UNDEFINED_OBJECT, "%s \"%s\" does not exist".formatted(kind, name));
+        }
+        return object;
+    }
+}

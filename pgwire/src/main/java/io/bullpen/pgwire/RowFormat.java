@@ -1,0 +1,72 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.session.value.ValueText;
+import io.netty.buffer.ByteBuf;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a result and the encoding that the client requested for each. */
+record RowFormat(List<Column> columns, FormatCodes formats) {
+    private static final int NULL_LENGTH = -1;
+    private static final int NO_TYPE_MODIFIER = -1;
+    private static final int NUMERIC_MODIFIER_BIAS = 4;
+
+    void writeDescription(ByteBuf output) {
+        output.writeShort(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            WireType type = WireType.ofColumn(column.type());
+            BackendMessage.writeString(output, column.name());
+            output.writeInt(0).writeShort(0); // No source table or source column.
+            output.writeInt(type.getOid()).writeShort(type.getByteCount()).writeInt(getTypeModifier(column.type()));
+            output.writeShort(formats.isBinary(index) ? 1 : 0);
+        }
+    }
+
+    void writeRow(ByteBuf output, List<@Nullable Object> row) {
+        output.writeShort(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            Object value = row.get(index);
+            int start = output.writeInt(NULL_LENGTH).writerIndex();
+            if (value == null) {
+                continue;
+            }
+            if (formats.isBinary(index)) {
+                writeBinary(output, value, columns.get(index).type());
+            } else {
+                writeText(output, value, columns.get(index).type());
+            }
+            output.setInt(start - Integer.BYTES, output.writerIndex() - start);
+        }
+    }
+
+    private static void writeBinary(ByteBuf output, Object value, SqlType type) {
+        switch (WireType.ofColumn(type)) {
+            case BOOL -> output.writeBoolean((Boolean) value);
+            case INT4 -> output.writeInt(Math.toIntExact((Long) value));
+            case INT8 -> output.writeLong((Long) value);
+            case FLOAT8 -> output.writeDouble((Double) value);
+            case NUMERIC ->
+                NumericCodec.write(
+                        output, value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value);
+            case TIMESTAMP -> output.writeLong(Math.floorDiv((Long) value, 1_000) - WireType.EPOCH_MICROS);
+            default -> writeText(output, value, type);
+        }
+    }
+
+    private static void writeText(ByteBuf output, Object value, SqlType type) {
+        output.writeCharSequence(ValueText.formatValue(value, type), StandardCharsets.UTF_8);
+    }
+
+    private static int getTypeModifier(SqlType type) {
+        return switch (WireType.ofColumn(type)) {
+            case NUMERIC -> ((type.precision() << Short.SIZE) | type.scale()) + NUMERIC_MODIFIER_BIAS;
+            case TIMESTAMP -> type.precision();
+            default -> NO_TYPE_MODIFIER;
+        };
+    }
+}

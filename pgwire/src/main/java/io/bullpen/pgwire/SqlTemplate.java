@@ -1,0 +1,58 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.lexer.Token;
+import java.util.List;
+
+/** SQL text with the placeholders {@code $1}, {@code $2}, ... */
+final class SqlTemplate {
+    private static final int MAX_BOUND_CHARS = 32 << 20;
+    /** {@link SqlScript#bindParameters} puts a space on each side of a literal. */
+    private static final int PADDING_CHARS = 2;
+
+    private final String sql;
+    private final List<Token> placeholders;
+    private final int parameterCount;
+
+    SqlTemplate(String sql) {
+        this.sql = sql;
+        this.placeholders = SqlScript.findParameters(sql);
+        this.parameterCount = SqlScript.countParameters(sql);
+    }
+
+    int getParameterCount() {
+        return parameterCount;
+    }
+
+    String bindLiterals(List<String> literals) {
+        if (placeholders.stream()
+                        .mapToLong(placeholder -> getBoundLength(placeholder, literals))
+                        .sum()
+                > MAX_BOUND_CHARS) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the parameter values of the statement exceed %d characters".formatted(MAX_BOUND_CHARS));
+        }
+        return SqlScript.bindParameters(sql, literals);
+    }
+
+    /** Converts the position of {@code error} from the result of {@link #bindLiterals} to the client's text. */
+    QueryException relocateError(QueryException error, List<String> literals) {
+        int index = error.getPosition() - 1;
+        for (Token placeholder : placeholders) {
+            int literalEnd = placeholder.start() + getBoundLength(placeholder, literals);
+            if (index < literalEnd) {
+                index = Math.min(index, placeholder.start());
+                break;
+            }
+            index -= literalEnd - placeholder.end();
+        }
+        return new QueryException(error.getState(), String.valueOf(error.getMessage()), index + 1);
+    }
+
+    private static int getBoundLength(Token placeholder, List<String> literals) {
+        return literals.get(SqlScript.parseParameterNumber(placeholder) - 1).length() + PADDING_CHARS;
+    }
+}

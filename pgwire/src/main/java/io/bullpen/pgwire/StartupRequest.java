@@ -1,0 +1,59 @@
+package io.bullpen.pgwire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The purpose of a new connection. A standby marks a request that it forwards, and no request is forwarded twice, so
+ * two standbys that each take the other for the leader cannot form a loop.
+ */
+sealed interface StartupRequest {
+    int PROTOCOL_VERSION = 3 << 16;
+    int CANCEL_CODE = 80_877_102;
+
+    boolean forwarded();
+
+    /** Returns the message that repeats this request to the leader. */
+    ByteBuf encodeForwarded();
+
+    /** A request to cancel the statement of another connection. The mark is one byte after the key. */
+    record Cancel(long key, boolean forwarded) implements StartupRequest {
+        @Override
+        public ByteBuf encodeForwarded() {
+            return prependLength(
+                    Unpooled.buffer().writeInt(CANCEL_CODE).writeLong(key).writeByte(1));
+        }
+    }
+
+    /** A request for a session. The mark is an additional parameter. */
+    record Connect(Map<String, String> parameters) implements StartupRequest {
+        private static final String FORWARDED_PARAMETER = "bullpen.forwarded";
+
+        String getUser() {
+            return parameters.getOrDefault("user", "");
+        }
+
+        @Override
+        public boolean forwarded() {
+            return parameters.containsKey(FORWARDED_PARAMETER);
+        }
+
+        @Override
+        public ByteBuf encodeForwarded() {
+            ByteBuf body = Unpooled.buffer().writeInt(PROTOCOL_VERSION);
+            Map<String, String> markedParameters = new TreeMap<>(parameters);
+            markedParameters.put(FORWARDED_PARAMETER, "on");
+            markedParameters.forEach((name, value) -> {
+                BackendMessage.writeString(body, name);
+                BackendMessage.writeString(body, value);
+            });
+            return prependLength(body.writeByte(0));
+        }
+    }
+
+    private static ByteBuf prependLength(ByteBuf body) {
+        return Unpooled.wrappedBuffer(Unpooled.copyInt(Integer.BYTES + body.readableBytes()), body);
+    }
+}

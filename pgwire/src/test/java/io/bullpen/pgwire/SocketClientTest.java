@@ -1,0 +1,87 @@
+package io.bullpen.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SocketClientTest {
+    @AutoClose
+    private final TestCoordinator coordinator = new TestCoordinator();
+
+    @Test
+    void namesAPortThatIsInUse() {
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), coordinator.getPort());
+        assertThatThrownBy(() -> PgServer.start(address, coordinator))
+                .hasMessageContaining(":" + coordinator.getPort())
+                .hasMessageContaining("choose another");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Q, 2147483647", "Q, -1", "B, 4", "?, 4"})
+    void closesConnectionAfterMalformedMessage(char type, int length) throws Exception {
+        try (Socket socket = openSession()) {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(5)
+                            .put((byte) type)
+                            .putInt(length)
+                            .array());
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+                    .contains("SFATAL", "C08P01");
+        }
+    }
+
+    @Test
+    void stopsReadingTheCursorWhileTheClientDoesNotRead() throws Exception {
+        try (Socket socket = openSession()) {
+            sendQuery(socket, TestCoordinator.SELECT_UNBOUNDED);
+            while (coordinator.producedRowCount.get() == 0
+                    || coordinator.cursorThread.get().getState() != Thread.State.WAITING) {
+                Thread.sleep(10);
+            }
+            long blockedRowCount = coordinator.producedRowCount.get();
+            socket.getInputStream().skipNBytes(blockedRowCount * 32);
+            assertThat(coordinator.producedRowCount).hasValueGreaterThan(blockedRowCount);
+        }
+        coordinator.closedCursors.acquire();
+    }
+
+    @Test
+    void disconnectClosesABlockedCursor() throws Exception {
+        try (Socket socket = openSession()) {
+            sendQuery(socket, TestCoordinator.SELECT_BLOCKED);
+            coordinator.blockedCursors.acquire();
+        }
+        assertThat(coordinator.closedCursors.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    private Socket openSession() throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), coordinator.getPort());
+        sendBody(socket, "\0\3\0\0user\0analyst\0\0");
+        return socket;
+    }
+
+    private static void sendQuery(Socket socket, String sql) throws IOException {
+        socket.getOutputStream().write('Q');
+        sendBody(socket, sql + "\0");
+    }
+
+    private static void sendBody(Socket socket, String body) throws IOException {
+        DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+        output.writeInt(Integer.BYTES + body.length());
+        output.writeBytes(body);
+    }
+}

@@ -1,0 +1,152 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.session.Command;
+import io.bullpen.session.Execution;
+import io.bullpen.session.Result;
+import io.bullpen.session.ResultCursor;
+import io.bullpen.session.SqlEngine;
+import io.bullpen.session.SqlService;
+import io.bullpen.session.SqlSession;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A server for the real engine over a catalog in memory, with two additional statements whose results never end. */
+final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable {
+    /** Returns 1, 2, 3, ... */
+    static final String SELECT_UNBOUNDED = "SELECT unbounded";
+    /** Blocks before its first row. */
+    static final String SELECT_BLOCKED = "SELECT blocked";
+
+    final AtomicLong producedRowCount = new AtomicLong();
+    final Semaphore blockedCursors = new Semaphore(0);
+    final Semaphore closedCursors = new Semaphore(0);
+    final AtomicReference<Thread> cursorThread = new AtomicReference<>();
+
+    private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.EMPTY);
+    private final Simulator simulator = new Simulator(1);
+    private final SqlEngine engine = new SqlEngine(
+            this,
+            new SimulatedLog(simulator).connect(new SimulatedProcess(simulator)),
+            Namespace.DEFAULT,
+            InstantSource.system());
+    private final PgServer server = PgServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this);
+
+    int getPort() {
+        return server.getPort();
+    }
+
+    Connection connect(String parameters) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://localhost:%d/bullpen?user=analyst&%s".formatted(getPort(), parameters));
+    }
+
+    void followLeader(TestCoordinator leader) {
+        catalog.set(Catalog.EMPTY.apply(List.of(new LeaderEntry("other", "", "localhost:" + leader.getPort()))));
+    }
+
+    @Override
+    public SqlSession openSession(String user, Consumer<String> notices) {
+        SqlSession session = engine.openSession(user, notices);
+        return new SqlSession() {
+            @Override
+            public List<Command> parseCommands(String sql) {
+                if (!sql.equals(SELECT_UNBOUNDED) && !sql.equals(SELECT_BLOCKED)) {
+                    return session.parseCommands(sql);
+                }
+                List<Column> columns = List.of(new Column("n", SqlType.BIGINT, false));
+                return List.of(() -> new Execution(columns, () -> new Result.Rows(openCursor(sql))));
+            }
+
+            @Override
+            public boolean isInTransactionBlock() {
+                return session.isInTransactionBlock();
+            }
+
+            @Override
+            public Map<String, String> getReportedSettings() {
+                return session.getReportedSettings();
+            }
+        };
+    }
+
+    @Override
+    public Optional<String> findForwardingAddress() {
+        return engine.findForwardingAddress();
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return catalog.get();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return getCatalog().leader() == null;
+    }
+
+    @Override
+    public ClusterStatus getStatus() {
+        return new ClusterStatus(List.of());
+    }
+
+    @Override
+    public CompletableFuture<Catalog> updateCatalog(Hold hold, Update update) {
+        return update.computeChanges(getCatalog(), Long.MIN_VALUE)
+                .thenApply(changes -> catalog.updateAndGet(current -> current.apply(changes)));
+    }
+
+    @Override
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    private ResultCursor<List<Object>> openCursor(String sql) {
+        cursorThread.set(Thread.currentThread());
+        return new ResultCursor<>() {
+            @Override
+            public List<List<Object>> readBatch() throws InterruptedException {
+                if (sql.equals(SELECT_BLOCKED)) {
+                    blockedCursors.release();
+                    new CountDownLatch(1).await();
+                }
+                return Stream.generate(() -> List.<Object>of(producedRowCount.incrementAndGet()))
+                        .limit(100)
+                        .toList();
+            }
+
+            @Override
+            public void close() {
+                closedCursors.release();
+            }
+        };
+    }
+}

@@ -1,0 +1,127 @@
+package io.bullpen.session;
+
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Dispatches the statements of one client. A transaction block exists only because drivers send one implicitly. */
+final class ClientSession implements SqlSession {
+    private final ClusterControl control;
+    private final SessionSettings settings;
+    private final ReadCommands reads;
+    private final WriteCommands writes;
+    private final Consumer<String> notices;
+    private boolean inTransactionBlock;
+    private long changeCountAtBegin;
+
+    ClientSession(
+            ClusterControl control,
+            SessionSettings settings,
+            ReadCommands reads,
+            WriteCommands writes,
+            Consumer<String> notices) {
+        this.control = control;
+        this.settings = settings;
+        this.reads = reads;
+        this.writes = writes;
+        this.notices = notices;
+    }
+
+    @Override
+    public List<Command> parseCommands(String sql) {
+        return SqlScript.splitStatements(sql).stream()
+                .map(StatementParser::parseStatement)
+                .<Command>map(statement -> () -> prepareExecution(statement))
+                .toList();
+    }
+
+    @Override
+    public boolean isInTransactionBlock() {
+        return inTransactionBlock;
+    }
+
+    @Override
+    public Map<String, String> getReportedSettings() {
+        return settings.getReportedSettings();
+    }
+
+    private Execution prepareExecution(Statement statement) {
+        if (!control.isLeader()) {
+            throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "this coordinator no longer leads; connect again");
+        }
+        return switch (statement) {
+            case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
+            case Statement.CreateQuery create -> Execution.withoutRows(() -> writes.createQuery(create));
+            case Statement.Drop drop -> prepareDrop(drop);
+            case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
+            case Statement.CopyIn copy -> Execution.withoutRows(() -> writes.startCopy(copy));
+            case Statement.Insert insert -> Execution.withoutRows(() -> writes.insertRows(insert));
+            case Statement.Update update -> Execution.withoutRows(() -> writes.updateRows(update));
+            case Statement.Delete delete -> Execution.withoutRows(() -> writes.deleteRows(delete));
+            case Statement.Truncate truncate -> Execution.withoutRows(() -> writes.truncateTable(truncate));
+            case Statement.Select select -> reads.prepareSelect(select);
+            case Statement.Show show -> reads.prepareShow(show);
+            case Statement.Describe describe -> reads.prepareDescribe(describe);
+            case Statement.Explain explain -> reads.prepareExplain(explain);
+            case Statement.ExplainQuery explain -> reads.prepareExplain(explain);
+            case Statement.CopyOut copy -> CopyOutput.prepareCopy(prepareExecution(copy.source()), copy.options());
+            case Statement.SetParameter set ->
+                prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set.name(), set.value()));
+            case Statement.Begin _ -> prepareLocal("BEGIN", this::beginBlock);
+            case Statement.Commit _ -> prepareLocal("COMMIT", () -> inTransactionBlock = false);
+            case Statement.Rollback _ -> prepareLocal("ROLLBACK", this::rollBackBlock);
+            case Statement.Deallocate deallocate ->
+                Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
+            case Statement.Subscribe _ ->
+                throw createUnsupportedError("SUBSCRIBE", "consume the topic that SHOW QUERIES lists");
+            case Statement.DeclareCursor _, Statement.Fetch _, Statement.CloseCursor _ ->
+                throw createUnsupportedError("a SQL cursor", "set the driver's fetch size");
+            case Statement.Analyze _ -> throw createUnsupportedError("ANALYZE", "the planner uses no statistics");
+            case Statement.ResumeQuery _ -> throw createUnsupportedError("RESUME", "queries are never suspended");
+            case Statement.CreateUser _, Statement.AlterUser _ -> throw createNoUsersError();
+        };
+    }
+
+    private Execution prepareDrop(Statement.Drop drop) {
+        return switch (drop.kind()) {
+            case TABLE -> Execution.withoutRows(() -> writes.dropTable(drop));
+            case QUERY -> Execution.withoutRows(() -> writes.dropQuery(drop));
+            case USER -> throw createNoUsersError();
+        };
+    }
+
+    private void beginBlock() {
+        if (!inTransactionBlock) {
+            changeCountAtBegin = writes.getChangeCount();
+        }
+        inTransactionBlock = true;
+    }
+
+    private void rollBackBlock() {
+        if (inTransactionBlock && writes.getChangeCount() > changeCountAtBegin) {
+            notices.accept("ROLLBACK undoes nothing: each statement took effect when it ran");
+        }
+        inTransactionBlock = false;
+    }
+
+    private static Execution prepareLocal(String tag, Runnable effect) {
+        return Execution.withoutRows(() -> {
+            effect.run();
+            return new Result.Completion(tag);
+        });
+    }
+
+    private static QueryException createNoUsersError() {
+        return createUnsupportedError("user management", "every user name is accepted without a password");
+    }
+
+    private static QueryException createUnsupportedError(String feature, String explanation) {
+        return new QueryException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported; " + explanation);
+    }
+}

@@ -1,0 +1,61 @@
+package io.bullpen.session;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.session.rows.LocalSelect;
+import io.bullpen.session.status.ObjectDescription;
+import io.bullpen.session.status.QueryExplanation;
+import io.bullpen.session.status.StatusViews;
+import io.bullpen.session.value.ResultTable;
+import io.bullpen.sql.Statement;
+
+/** The statements that return rows. */
+final class ReadCommands {
+    private final ClusterControl control;
+    private final Namespace namespace;
+    private final SessionSettings settings;
+
+    ReadCommands(ClusterControl control, Namespace namespace, SessionSettings settings) {
+        this.control = control;
+        this.namespace = namespace;
+        this.settings = settings;
+    }
+
+    Execution prepareSelect(Statement.Select statement) {
+        return settings.answerDriverQuery(statement.query().text())
+                .map(ReadCommands::returnRows)
+                .orElseGet(() -> {
+                    LocalSelect select = new LocalSelect(control.getCatalog(), statement.query());
+                    return new Execution(
+                            select.getColumns(), () -> new Result.Rows(ResultCursor.of(select.computeRows())));
+                });
+    }
+
+    Execution prepareShow(Statement.Show statement) {
+        return returnRows(new StatusViews(control.getCatalog(), control.getStatus())
+                .findView(statement.subject())
+                .or(() -> settings.findView(statement.subject()))
+                .orElseThrow(() -> new QueryException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, WORKERS, WATERMARKS, TASKS, or ALL for the settings"
+                                .formatted(statement.subject()))));
+    }
+
+    Execution prepareDescribe(Statement.Describe statement) {
+        return returnRows(ObjectDescription.describeObject(control.getCatalog(), namespace, statement));
+    }
+
+    Execution prepareExplain(Statement.Explain statement) {
+        return returnRows(QueryExplanation.explainSelect(control.getCatalog(), statement));
+    }
+
+    Execution prepareExplain(Statement.ExplainQuery statement) {
+        return returnRows(QueryExplanation.explainQuery(control.getCatalog(), control.getStatus(), statement));
+    }
+
+    private static Execution returnRows(ResultTable relation) {
+        return new Execution(relation.columns(), () -> new Result.Rows(ResultCursor.of(relation.rows())));
+    }
+}

@@ -1,0 +1,29 @@
+package io.bullpen.session;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of a {@link Command}. */
+public sealed interface Result {
+    /** A statement without rows, with its PostgreSQL command tag. */
+    record Completion(String tag) implements Result {}
+
+    /** Rows of boxed values, as {@link io.bullpen.data.TypeKind} defines them. */
+    record Rows(ResultCursor<List<@Nullable Object>> cursor) implements Result {}
+
+    /** The lines of {@code COPY TO STDOUT}, each with its line terminator. */
+    record CopyOut(int columnCount, Optional<String> header, ResultCursor<String> lines) implements Result {}
+
+    /** A request for the data of {@code COPY FROM STDIN}. Nothing changes unless {@code loader} is called. */
+    record CopyIn(int columnCount, Loader loader) implements Result {}
+
+    /** A request to release the prepared statement {@code name}, or all of them if it is null. */
+    record Deallocation(@Nullable String name) implements Result {}
+
+    /** Completes {@code COPY FROM STDIN}. */
+    @FunctionalInterface
+    interface Loader {
+        Completion loadData(byte[] data) throws InterruptedException;
+    }
+}

@@ -1,0 +1,49 @@
+package io.bullpen.session;
+
+import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.session.change.CatalogEditor;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The SQL service of one coordinator. It holds no resource that needs closing. */
+public final class SqlEngine implements SqlService {
+    private final ClusterControl control;
+    private final Namespace namespace;
+    private final CatalogEditor editor;
+
+    public SqlEngine(ClusterControl control, LogService log, Namespace namespace, InstantSource clock) {
+        this.control = control;
+        this.namespace = namespace;
+        this.editor = new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread);
+    }
+
+    @Override
+    public SqlSession openSession(String user, Consumer<String> notices) {
+        SessionSettings settings = new SessionSettings(user);
+        return new ClientSession(
+                control,
+                settings,
+                new ReadCommands(control, namespace, settings),
+                new WriteCommands(control, editor, user, notices),
+                notices);
+    }
+
+    @Override
+    public Optional<String> findForwardingAddress() {
+        if (control.isLeader()) {
+            return Optional.empty();
+        }
+        LeaderEntry leader = control.getCatalog().leader();
+        if (leader == null) {
+            throw new QueryException(
+                    SqlState.CANNOT_CONNECT_NOW, "no coordinator leads yet; connect again in a few seconds");
+        }
+        return Optional.of(leader.sqlAddress());
+    }
+}

@@ -1,0 +1,167 @@
+package io.bullpen.session;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.session.change.CatalogEditor;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.rows.ColumnLists;
+import io.bullpen.session.rows.CopyReader;
+import io.bullpen.session.rows.RowEdit;
+import io.bullpen.session.rows.RowStatements;
+import io.bullpen.session.rows.TableVersion;
+import io.bullpen.session.status.DataflowProgress;
+import io.bullpen.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The statements that change the catalog: blocking calls of a {@link CatalogEditor}, for one session. */
+final class WriteCommands {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration DROPPED_QUERY_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClusterControl control;
+    private final CatalogEditor editor;
+    private final String user;
+    private final Consumer<String> clientNotices;
+    private long changeCount;
+
+    WriteCommands(ClusterControl control, CatalogEditor editor, String user, Consumer<String> clientNotices) {
+        this.control = control;
+        this.editor = editor;
+        this.user = user;
+        this.clientNotices = clientNotices;
+    }
+
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    Result createTable(Statement.CreateTable statement) throws InterruptedException {
+        awaitChange(notices -> editor.createTable(statement, notices));
+        return new Result.Completion("CREATE TABLE");
+    }
+
+    Result dropTable(Statement.Drop statement) throws InterruptedException {
+        awaitDroppedQueries(entry -> CatalogLookup.readsTable(entry, statement.name()));
+        awaitChange(notices -> editor.dropTable(statement, notices));
+        return new Result.Completion("DROP TABLE");
+    }
+
+    Result createQuery(Statement.CreateQuery statement) throws InterruptedException {
+        awaitDroppedQueries(entry -> entry.query().name().equals(statement.name()));
+        awaitChange(notices -> editor.createQuery(statement, user, notices));
+        return new Result.Completion("CREATE QUERY");
+    }
+
+    Result dropQuery(Statement.Drop statement) throws InterruptedException {
+        awaitChange(notices -> editor.dropQuery(statement, notices));
+        return new Result.Completion("DROP QUERY");
+    }
+
+    Result advanceWatermark(Statement.AdvanceWatermark statement) throws InterruptedException {
+        awaitChange(notices -> editor.advanceWatermark(statement, notices));
+        return new Result.Completion("ALTER TABLE");
+    }
+
+    Result startCopy(Statement.CopyIn statement) {
+        ReferenceTable table = CatalogLookup.requireReference(control.getCatalog(), statement.table())
+                .table();
+        return new Result.CopyIn(
+                ColumnLists.resolveColumns(table, statement.columns()).size(), data -> {
+                    RowEdit edit = awaitChange(notices -> editor.editRows(
+                            statement.table(),
+                            version -> new CopyReader(statement, version, notices).readEdit(data),
+                            notices));
+                    return new Result.Completion("COPY " + edit.getRowCount());
+                });
+    }
+
+    Result insertRows(Statement.Insert statement) throws InterruptedException {
+        return new Result.Completion(
+                "INSERT 0 " + editRows(statement.table(), version -> RowStatements.insertRows(statement, version)));
+    }
+
+    Result updateRows(Statement.Update statement) throws InterruptedException {
+        return new Result.Completion(
+                "UPDATE " + editRows(statement.table(), version -> RowStatements.updateRows(statement, version)));
+    }
+
+    Result deleteRows(Statement.Delete statement) throws InterruptedException {
+        return new Result.Completion(
+                "DELETE " + editRows(statement.table(), version -> RowStatements.deleteRows(statement, version)));
+    }
+
+    Result truncateTable(Statement.Truncate statement) throws InterruptedException {
+        editRows(statement.table(), _ -> RowEdit.of(true, List.of(), List.of()));
+        return new Result.Completion("TRUNCATE TABLE");
+    }
+
+    private int editRows(String table, Function<TableVersion, RowEdit> edit) throws InterruptedException {
+        return awaitChange(notices -> editor.editRows(table, edit, notices)).getRowCount();
+    }
+
+    /**
+     * A dropped query keeps its topic and its tables until the checkpoint after its end. Waits for that, if all
+     * {@code selected} queries are dropped and their dataflows are advancing.
+     */
+    private void awaitDroppedQueries(Predicate<QueryEntry> selected) throws InterruptedException {
+        for (long attempt = 0; attempt < DROPPED_QUERY_TIMEOUT.dividedBy(POLL_INTERVAL); attempt++) {
+            Catalog catalog = control.getCatalog();
+            List<QueryEntry> entries =
+                    catalog.queries().values().stream().filter(selected).toList();
+            if (entries.isEmpty() || !entries.stream().allMatch(entry -> isEnding(catalog, entry))) {
+                return;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private boolean isEnding(Catalog catalog, QueryEntry entry) {
+        DataflowProgress progress = DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), control.getStatus());
+        return CatalogLookup.listCurrentQueries(catalog).stream()
+                        .noneMatch(current -> current.topic().equals(entry.topic()))
+                && (progress.getState() == DataflowProgress.State.RUNNING
+                        || progress.getCommittedNanos() >= entry.endNanos());
+    }
+
+    /** Queues the notices, because {@code change} produces them on other threads. */
+    private <T> T awaitChange(Function<Consumer<String>, CompletableFuture<T>> change) throws InterruptedException {
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        Queue<String> notices = new ConcurrentLinkedQueue<>();
+        try {
+            T result = change.apply(notices::add).get();
+            changeCount++;
+            return result;
+        } catch (InterruptedException _) {
+            throw new QueryException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "the statement was submitted before it was canceled, and may still take effect");
+        } catch (ExecutionException e) {
+            throw switch (Objects.requireNonNull(e.getCause())) {
+                case QueryException error -> error;
+                case LogException failure ->
+                    new QueryException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "a Kafka request failed: " + failure.getMessage());
+                default -> new IllegalStateException(e.getCause());
+            };
+        } finally {
+            notices.forEach(clientNotices);
+        }
+    }
+}

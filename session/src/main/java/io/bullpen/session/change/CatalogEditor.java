@@ -1,0 +1,98 @@
+package io.bullpen.session.change;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.session.rows.RowEdit;
+import io.bullpen.session.rows.TableVersion;
+import io.bullpen.session.source.StreamTail;
+import io.bullpen.sql.Statement;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Executes the statements that change the catalog. Any thread may call it, and {@code notices} may be called on any
+ * thread. A statement has several steps, such as creating a topic and then recording its query, so statements run one
+ * at a time in the order of the calls.
+ */
+public final class CatalogEditor {
+    private final ClusterControl control;
+    private final LogService log;
+    private final Namespace namespace;
+    private final InstantSource clock;
+    private final Executor executor;
+    private final Map<String, CachedTail> tailsByTable = new HashMap<>();
+    private CompletableFuture<?> lastStatement = CompletableFuture.completedFuture(null);
+
+    private record CachedTail(StreamTable table, String topicId, StreamTail tail) {}
+
+    /** Creates an editor that translates queries, parses rows and decodes records on {@code executor}. */
+    public CatalogEditor(
+            ClusterControl control, LogService log, Namespace namespace, InstantSource clock, Executor executor) {
+        this.control = control;
+        this.log = log;
+        this.namespace = namespace;
+        this.clock = clock;
+        this.executor = executor;
+    }
+
+    public CompletableFuture<Catalog> createTable(Statement.CreateTable statement, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> new TableChanges(context).createTable(statement));
+    }
+
+    public CompletableFuture<Catalog> dropTable(Statement.Drop statement, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> {
+            tailsByTable.remove(statement.name());
+            return new TableChanges(context).dropTable(statement);
+        });
+    }
+
+    public CompletableFuture<Catalog> createQuery(
+            Statement.CreateQuery statement, String owner, Consumer<String> notices) {
+        return enqueueStatement(
+                notices, context -> QueryCreation.createQuery(context, statement, owner, this::getTail));
+    }
+
+    public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> QueryRemoval.dropQuery(context, statement));
+    }
+
+    public CompletableFuture<Catalog> advanceWatermark(Statement.AdvanceWatermark statement, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> WatermarkChanges.advanceWatermark(context, statement));
+    }
+
+    /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
+    public CompletableFuture<RowEdit> editRows(
+            String table, Function<TableVersion, RowEdit> editor, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> ReferenceChanges.editRows(context, table, editor));
+    }
+
+    private synchronized <T> CompletableFuture<T> enqueueStatement(
+            Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+        CompletableFuture<T> result = lastStatement.thenComposeAsync(
+                _ -> statement.apply(
+                        new ChangeContext(control, log, namespace, clock, executor, control.getCatalog(), notices)),
+                executor);
+        lastStatement = result.handle((_, _) -> null);
+        return result.copy();
+    }
+
+    private StreamTail getTail(StreamEntry stream) {
+        CachedTail cached = tailsByTable.get(stream.table().name());
+        if (cached == null
+                || !cached.table().equals(stream.table())
+                || !cached.topicId().equals(stream.topicId())) {
+            cached = new CachedTail(stream.table(), stream.topicId(), new StreamTail(log, executor));
+            tailsByTable.put(stream.table().name(), cached);
+        }
+        return cached.tail();
+    }
+}

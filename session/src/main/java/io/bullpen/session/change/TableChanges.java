@@ -1,0 +1,152 @@
+package io.bullpen.session.change;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.source.TopicSample;
+import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.Statement;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** {@code CREATE TABLE} and {@code DROP TABLE}. */
+final class TableChanges {
+    private static final int MAX_LISTED_QUERIES = 5;
+
+    private final ChangeContext context;
+
+    TableChanges(ChangeContext context) {
+        this.context = context;
+    }
+
+    CompletableFuture<Catalog> createTable(Statement.CreateTable statement) {
+        String name = statement.table().name();
+
+        if (CatalogLookup.findTable(context.catalog(), name).isPresent() && statement.ifNotExists()) {
+            return context.skipStatement("table \"%s\" already exists".formatted(name));
+        }
+        checkNameIsFree(context.catalog(), name);
+        return switch (statement.table()) {
+            case ReferenceTable table -> context.recordChanges(List.of(new ReferenceEntry(table, List.of())));
+            case StreamTable table ->
+                context.log()
+                        .describeTopic(table.topic())
+                        .thenCompose(
+                                topic -> createStream(table, topic.orElseThrow(() -> createMissingTopicError(table))));
+        };
+    }
+
+    CompletableFuture<Catalog> dropTable(Statement.Drop statement) {
+        Catalog catalog = context.catalog();
+        String name = statement.name();
+        if (CatalogLookup.findTable(catalog, name).isEmpty() && statement.ifExists()) {
+            return context.skipStatement("table \"%s\" does not exist".formatted(name));
+        }
+        checkNoReaders(CatalogLookup.requireTable(catalog, name).name());
+        return Dataflows.removeDataflows(context, CatalogLookup.listDataflows(catalog, name))
+                .thenCompose(_ -> context.recordChanges(List.of(new CatalogChange.RemoveTable(name))));
+    }
+
+    /** Tables and queries share one namespace, because {@code DESCRIBE} and {@code FROM} take either. */
+    static void checkNameIsFree(Catalog catalog, String name) {
+        if (CatalogLookup.findTable(catalog, name).isPresent()) {
+            throw new QueryException(
+                    SqlState.DUPLICATE_TABLE,
+                    "table \"%s\" already exists; drop it or choose another name".formatted(name));
+        }
+        if (CatalogLookup.findQuery(catalog, name).isPresent()) {
+            throw new QueryException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "query \"%s\" already exists; drop or replace it, or choose another name".formatted(name));
+        }
+    }
+
+    private CompletableFuture<Catalog> createStream(StreamTable table, TopicDescription topic) {
+        StreamEntry entry = new StreamEntry(
+                bindPartitionCount(table, topic.partitionCount()),
+                topic.id(),
+                topic.partitionCount(),
+                List.of(),
+                Map.of());
+        return TopicSample.checkDefinition(context.log(), context.executor(), entry, context.notices())
+                .thenCompose(_ -> createSideOutput(context.namespace().getLatePartition(table.name())))
+                .thenCompose(_ -> createSideOutput(context.namespace().getRejectedPartition(table.name())))
+                .thenCompose(_ -> {
+                    if (!topic.logAppendTime() && table.maxFutureSkewNanos() != null) {
+                        context.notices()
+                                .accept(
+                                        ("topic \"%s\" has CreateTime timestamps, so a producer with a fast clock can make"
+                                                        + " other records late; set message.timestamp.type=LogAppendTime on the topic")
+                                                .formatted(table.topic()));
+                    }
+                    return context.recordChanges(List.of(entry));
+                });
+    }
+
+    private CompletableFuture<Void> createSideOutput(LogPartition partition) {
+        return OutputTopics.createEmptyTopic(context, partition.topic(), 1, OutputTopics.UNLIMITED_RETENTION);
+    }
+
+    private void checkNoReaders(String table) {
+        List<String> readers = context.catalog().queries().values().stream()
+                .filter(entry -> CatalogLookup.readsTable(entry, table))
+                .sorted(Comparator.comparingLong(QueryEntry::endNanos).reversed())
+                .map(TableChanges::describeReader)
+                .toList();
+        if (!readers.isEmpty()) {
+            String names = readers.stream().limit(MAX_LISTED_QUERIES).collect(Collectors.joining(", "));
+            String remainder = readers.size() > MAX_LISTED_QUERIES
+                    ? " and %d more".formatted(readers.size() - MAX_LISTED_QUERIES)
+                    : "";
+            throw new QueryException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "table \"%s\" is read by %s%s; drop its queries first".formatted(table, names, remainder));
+        }
+    }
+
+    private static String describeReader(QueryEntry entry) {
+        return entry.endNanos() == QueryEntry.NO_END
+                ? entry.query().name()
+                : "%s (a dropped or replaced version, needed for event times before %s)"
+                        .formatted(entry.query().name(), ValueText.formatTimestamp(entry.endNanos()));
+    }
+
+    private static QueryException createMissingTopicError(StreamTable table) {
+        return new QueryException(
+                SqlState.UNDEFINED_OBJECT,
+                ("topic \"%s\" does not exist; create it with: kafka-topics.sh --bootstrap-server HOST:PORT --create"
+                                + " --topic %s --partitions N --config message.timestamp.type=LogAppendTime")
+                        .formatted(table.topic(), table.topic()));
+    }
+
+    private static StreamTable bindPartitionCount(StreamTable table, int partitionCount) {
+        SourcePartitioning declared = table.partitioning();
+        if (declared == null) {
+            return table;
+        }
+        return new StreamTable(
+                table.name(),
+                table.columns(),
+                table.timeColumnIndex(),
+                table.latenessNanos(),
+                table.topic(),
+                table.format(),
+                table.maxFutureSkewNanos(),
+                table.timestampUnitNanos(),
+                new SourcePartitioning(declared.columnIndex(), declared.partitioner(), partitionCount),
+                table.options());
+    }
+}

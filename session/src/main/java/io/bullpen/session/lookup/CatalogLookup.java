@@ -1,0 +1,112 @@
+package io.bullpen.session.lookup;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Resolves the names in statements. A {@code require} method throws the error for the user if it finds nothing. */
+public final class CatalogLookup {
+    private CatalogLookup() {}
+
+    public static List<Table> listTables(Catalog catalog) {
+        return Stream.<Table>concat(
+                        catalog.streams().values().stream().map(StreamEntry::table),
+                        catalog.references().values().stream().map(ReferenceEntry::table))
+                .sorted(Comparator.comparing(Table::name))
+                .toList();
+    }
+
+    public static Optional<Table> findTable(Catalog catalog, String name) {
+        return listTables(catalog).stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst();
+    }
+
+    public static Table requireTable(Catalog catalog, String name) {
+        return findTable(catalog, name)
+                .orElseThrow(() -> new QueryException(
+                        SqlState.UNDEFINED_TABLE,
+                        "table \"%s\" does not exist; SHOW TABLES lists the tables".formatted(name)));
+    }
+
+    public static StreamEntry requireStream(Catalog catalog, String name) {
+        if (requireTable(catalog, name) instanceof ReferenceTable) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "\"%s\" is a reference table; this statement needs a stream".formatted(name));
+        }
+        return catalog.getStream(name);
+    }
+
+    public static ReferenceEntry requireReference(Catalog catalog, String name) {
+        if (requireTable(catalog, name) instanceof StreamTable stream) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "statements cannot change the rows of stream \"%s\"; produce records to topic \"%s\" instead"
+                            .formatted(name, stream.topic()));
+        }
+        return Objects.requireNonNull(catalog.references().get(name));
+    }
+
+    /** Returns the queries that are neither dropped nor replaced. */
+    public static List<QueryEntry> listCurrentQueries(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(entry -> entry.endNanos() == QueryEntry.NO_END)
+                .toList();
+    }
+
+    /** Returns the current queries with which {@code plan} can share operators. */
+    public static List<StandingQuery> listQueriesOnSameStream(Catalog catalog, LogicalPlan plan) {
+        String stream = plan.findStream().name();
+        return listCurrentQueries(catalog).stream()
+                .filter(entry -> getDataflow(catalog, entry).table().equals(stream))
+                .map(QueryEntry::query)
+                .toList();
+    }
+
+    public static Optional<QueryEntry> findQuery(Catalog catalog, String name) {
+        return listCurrentQueries(catalog).stream()
+                .filter(entry -> entry.query().name().equals(name))
+                .findFirst();
+    }
+
+    public static QueryEntry requireQuery(Catalog catalog, String name) {
+        return findQuery(catalog, name)
+                .orElseThrow(() -> new QueryException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "query \"%s\" does not exist; SHOW QUERIES lists the queries".formatted(name)));
+    }
+
+    public static DataflowEntry getDataflow(Catalog catalog, QueryEntry query) {
+        return Objects.requireNonNull(catalog.dataflows().get(query.dataflowId()));
+    }
+
+    public static List<DataflowEntry> listDataflows(Catalog catalog, String stream) {
+        return catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.table().equals(stream))
+                .toList();
+    }
+
+    public static boolean readsTable(QueryEntry entry, String table) {
+        return entry.query().plan().listNodes().stream().anyMatch(node -> switch (node) {
+            case LogicalNode.Scan scan -> scan.table().name().equals(table);
+            case LogicalNode.LookupJoin join -> join.table().name().equals(table);
+            default -> false;
+        });
+    }
+}

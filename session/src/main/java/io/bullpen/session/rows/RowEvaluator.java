@@ -1,0 +1,78 @@
+package io.bullpen.session.rows;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.session.value.ResultTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates expressions over boxed rows with the workers' expression engine, so both compute the same values. */
+final class RowEvaluator {
+    /** The input of constant expressions: one row without columns. */
+    static final ResultTable SINGLE_ROW = new ResultTable(List.of(), List.of(List.of()));
+
+    private RowEvaluator() {}
+
+    /** Returns the values of {@code expressions} for each row. An evaluation error fails the statement. */
+    static List<List<@Nullable Object>> evaluateRows(ResultTable input, List<Expression> expressions) {
+        Map<String, Vector> vectorsByName = new HashMap<>();
+        ExpressionScope scope = new ExpressionScope(
+                column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())),
+                List.of());
+        List<ColumnReader> readers = expressions.stream().map(scope::bind).toList();
+        List<List<@Nullable Object>> results = new ArrayList<>();
+        scope.addConsumer(rowCount -> IntStream.range(0, rowCount).forEach(row -> results.add(readRow(readers, row))));
+        for (int start = 0; start < input.rows().size(); start += Vector.BATCH_CAPACITY) {
+            List<List<@Nullable Object>> batch = input.rows()
+                    .subList(
+                            start,
+                            Math.min(start + Vector.BATCH_CAPACITY, input.rows().size()));
+            for (Column column : input.columns()) {
+                int index = input.columns().indexOf(column);
+                vectorsByName.put(
+                        column.name(),
+                        Vector.of(
+                                column.type(),
+                                batch.stream().map(row -> row.get(index)).toList()));
+            }
+            scope.acceptBatch(batch.size());
+        }
+        return results;
+    }
+
+    static ResultTable filterRows(ResultTable input, Expression predicate) {
+        List<List<@Nullable Object>> matches = evaluateRows(input, List.of(predicate));
+        return new ResultTable(
+                input.columns(),
+                IntStream.range(0, matches.size())
+                        .filter(index -> Objects.equals(matches.get(index).getFirst(), true))
+                        .mapToObj(input.rows()::get)
+                        .toList());
+    }
+
+    private static List<@Nullable Object> readRow(List<ColumnReader> readers, int row) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (ColumnReader reader : readers) {
+            Vector vector = reader.read();
+            byte mark = vector.getMark(row);
+            if (mark != Vector.PRESENT && mark != Vector.NULL) {
+                throw new QueryException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "an expression failed: " + Vector.toError(mark).getReason());
+            }
+            values.add(vector.getObject(row));
+        }
+        return values;
+    }
+}

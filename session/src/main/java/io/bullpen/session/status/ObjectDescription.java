@@ -1,0 +1,133 @@
+package io.bullpen.session.status;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Column;
+import io.bullpen.formats.AvroSchemas;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.Planner;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.rows.TableVersion;
+import io.bullpen.session.source.StreamTail;
+import io.bullpen.session.value.ResultTable;
+import io.bullpen.session.value.ResultTableBuilder;
+import io.bullpen.sql.Statement;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** {@code DESCRIBE}: one row for each column of a table or a query, then one for each of its properties. */
+public final class ObjectDescription {
+    private final Catalog catalog;
+    private final List<Row> rows = new ArrayList<>();
+
+    private record Row(String kind, String name, String value) {}
+
+    private ObjectDescription(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    public static ResultTable describeObject(Catalog catalog, Namespace namespace, Statement.Describe statement) {
+        ObjectDescription description = new ObjectDescription(catalog);
+        String name = statement.name();
+        if (statement.kind() == Statement.ObjectKind.QUERY
+                || (statement.kind() == null
+                        && CatalogLookup.findQuery(catalog, name).isPresent())) {
+            description.addQuery(CatalogLookup.requireQuery(catalog, name));
+        } else if (CatalogLookup.requireTable(catalog, name) instanceof StreamTable stream) {
+            description.addStream(stream, namespace);
+        } else {
+            description.addReference(CatalogLookup.requireReference(catalog, name));
+        }
+        return new ResultTableBuilder<>(description.rows)
+                .addText("kind", Row::kind)
+                .addText("name", Row::name)
+                .addText("value", Row::value)
+                .build();
+    }
+
+    private void addStream(StreamTable table, Namespace namespace) {
+        addColumns(table.columns());
+        addOptions(table.options());
+        String latenessSeconds = BigDecimal.valueOf(table.latenessNanos(), 9)
+                .stripTrailingZeros()
+                .toPlainString();
+        addProperty(
+                "watermark",
+                "%s - INTERVAL '%s' SECOND"
+                        .formatted(table.columns().get(table.timeColumnIndex()).name(), latenessSeconds));
+        addProperty("late topic", namespace.getLatePartition(table.name()).topic());
+        addProperty(
+                "rejected topic", namespace.getRejectedPartition(table.name()).topic());
+        addAvroSchema(table.format(), table.name(), table.columns());
+    }
+
+    private void addReference(ReferenceEntry entry) {
+        List<Column> columns = entry.table().columns();
+        addColumns(columns);
+        addProperty(
+                "primary key",
+                entry.table().primaryKeyIndexes().stream()
+                        .map(index -> columns.get(index).name())
+                        .collect(Collectors.joining(", ")));
+        addProperty("rows", TableVersion.ofNewest(entry).listRows().size());
+        if (!entry.changes().isEmpty()) {
+            addProperty(
+                    "valid from",
+                    StatusViews.formatTime(entry.changes().getLast().timeNanos(), "the beginning"));
+        }
+    }
+
+    private void addQuery(QueryEntry entry) {
+        StandingQuery query = entry.query();
+        addColumns(query.plan().columns());
+        addOptions(entry.options());
+        addProperty("owner", entry.owner());
+        addProperty("strategy", Planner.formatStrategy(query.strategy()));
+        addProperty("topic", entry.topic());
+        addProperty("partitions", query.partitionCount());
+        addProperty("format", StatusViews.formatConstant(query.format()));
+        addProperty("start time", StatusViews.formatTime(query.startNanos(), "the beginning"));
+        addProperty("sql", entry.sql());
+        addAvroSchema(query.format(), query.name(), query.plan().columns());
+        addStartPoints(CatalogLookup.getDataflow(catalog, entry));
+    }
+
+    private void addStartPoints(DataflowEntry dataflow) {
+        for (SourcePoint point : dataflow.startPoints()) {
+            String watermark = StatusViews.formatTime(
+                    StreamTail.computeWatermark(catalog.getStream(dataflow.table()), point), "none");
+            rows.add(new Row(
+                    "start",
+                    "partition " + point.partition(),
+                    "offset %d, watermark %s".formatted(point.offset(), watermark)));
+        }
+    }
+
+    private void addColumns(List<Column> columns) {
+        columns.forEach(column ->
+                rows.add(new Row("column", column.name(), column.type() + (column.nullable() ? "" : " NOT NULL"))));
+    }
+
+    private void addOptions(Map<String, String> options) {
+        options.forEach((name, value) -> rows.add(new Row("option", name, value)));
+    }
+
+    private void addAvroSchema(DataFormat format, String name, List<Column> columns) {
+        if (format == DataFormat.AVRO) {
+            addProperty("avro schema", AvroSchemas.formatSchema(name, columns));
+        }
+    }
+
+    private void addProperty(String name, Object value) {
+        rows.add(new Row("property", name, value.toString()));
+    }
+}

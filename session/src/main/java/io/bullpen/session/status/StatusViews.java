@@ -1,0 +1,154 @@
+package io.bullpen.session.status;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.coordinator.ClusterStatus.WorkerStatus;
+import io.bullpen.dataflow.task.TaskMetric;
+import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.dataflow.task.TaskStatus.CheckpointStatus;
+import io.bullpen.dataflow.task.TaskStatus.PartitionStatus;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import io.bullpen.planner.Planner;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.value.ResultTable;
+import io.bullpen.session.value.ResultTableBuilder;
+import io.bullpen.session.value.ValueText;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** The lists of {@code SHOW}, computed from one snapshot of the cluster. */
+public record StatusViews(Catalog catalog, ClusterStatus status) {
+    /** Returns the list that {@code SHOW} has under the lower-case {@code name}. */
+    public Optional<ResultTable> findView(String name) {
+        return switch (name) {
+            case "tables" -> Optional.of(listTables());
+            case "queries" -> Optional.of(listQueries());
+            case "workers" -> Optional.of(listWorkers());
+            case "watermarks" -> Optional.of(listWatermarks());
+            case "tasks" -> Optional.of(listTasks());
+            default -> Optional.empty();
+        };
+    }
+
+    public ResultTable listTables() {
+        List<QueryEntry> queries = CatalogLookup.listCurrentQueries(catalog);
+        return new ResultTableBuilder<>(CatalogLookup.listTables(catalog))
+                .addText("name", Table::name)
+                .addText("kind", table -> table instanceof StreamTable ? "stream" : "reference")
+                .addText("topic", table -> table instanceof StreamTable stream ? stream.topic() : null)
+                .addText(
+                        "format", table -> table instanceof StreamTable stream ? formatConstant(stream.format()) : null)
+                .addInteger(
+                        "partitions",
+                        table -> table instanceof StreamTable
+                                ? catalog.getStream(table.name()).partitionCount()
+                                : null)
+                .addInteger(
+                        "queries",
+                        table -> queries.stream()
+                                .filter(query -> CatalogLookup.readsTable(query, table.name()))
+                                .count())
+                .build();
+    }
+
+    public ResultTable listQueries() {
+        record Row(QueryEntry entry, DataflowProgress progress) {}
+        List<Row> rows = CatalogLookup.listCurrentQueries(catalog).stream()
+                .sorted(Comparator.comparing(entry -> entry.query().name()))
+                .map(entry -> new Row(entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)))
+                .toList();
+        return new ResultTableBuilder<>(rows)
+                .addText("name", row -> row.entry().query().name())
+                .addText("state", row -> formatConstant(row.progress().getState()))
+                .addText(
+                        "strategy",
+                        row -> Planner.formatStrategy(row.entry().query().strategy()))
+                .addText("topic", row -> row.entry().topic())
+                .addInteger("dataflow", row -> row.entry().dataflowId())
+                .addTime("start_time", row -> row.entry().query().startNanos())
+                .addTime("committed_time", row -> row.progress().getCommittedNanos())
+                .addInteger(
+                        "rows",
+                        row -> row.progress().countRows(row.entry().query().id()))
+                .addText("detail", row -> row.progress().explainState())
+                .build();
+    }
+
+    public ResultTable listWorkers() {
+        return new ResultTableBuilder<>(status.workers())
+                .addText("worker", WorkerStatus::id)
+                .addText("address", WorkerStatus::address)
+                .addText("state", worker -> formatConstant(worker.state()))
+                .addInteger("threads", WorkerStatus::threadCount)
+                .addInteger("tasks", worker -> worker.tasks().size())
+                .addInteger("heartbeat_age_millis", WorkerStatus::heartbeatAgeMillis)
+                .build();
+    }
+
+    public ResultTable listWatermarks() {
+        record Row(DataflowEntry dataflow, PartitionStatus partition, boolean blocking) {}
+        List<Row> rows = new ArrayList<>();
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            DataflowProgress progress = DataflowProgress.of(dataflow, status);
+            Set<PartitionStatus> blocking = Set.copyOf(progress.listBlockingPartitions());
+            progress.listPartitions()
+                    .forEach(partition -> rows.add(new Row(dataflow, partition, blocking.contains(partition))));
+        }
+        return new ResultTableBuilder<>(rows)
+                .addText("table", row -> row.dataflow().table())
+                .addInteger("dataflow", row -> row.dataflow().id())
+                .addInteger("partition", row -> row.partition().partition())
+                .addTime("watermark", row -> row.partition().watermarkNanos())
+                .addInteger("offset", row -> row.partition().nextOffset())
+                .addInteger("lag", row -> DataflowProgress.computeLag(row.partition()))
+                .addInteger("stalled_millis", row -> row.partition().stalledMillis())
+                .addBoolean("blocking", Row::blocking)
+                .build();
+    }
+
+    public ResultTable listTasks() {
+        record Row(String worker, TaskStatus task, Optional<CheckpointStatus> checkpoint) {}
+        List<Row> rows = status.workers().stream()
+                .flatMap(worker -> worker.tasks().stream()
+                        .map(task -> new Row(worker.id(), task, Optional.ofNullable(task.lastCheckpoint()))))
+                .toList();
+        ResultTableBuilder<Row> builder = new ResultTableBuilder<>(rows)
+                .addText("worker", Row::worker)
+                .addInteger("dataflow", row -> row.task().dataflowId())
+                .addInteger("generation", row -> row.task().generation())
+                .addInteger("task", row -> row.task().taskIndex())
+                .addTime("committed_time", row -> row.task().committedNanos());
+        for (TaskMetric metric : TaskMetric.values()) {
+            builder.addInteger(
+                    formatConstant(metric), row -> row.task().metrics().getOrDefault(metric, 0L));
+        }
+        return builder.addTime(
+                        "checkpoint_time",
+                        row -> row.checkpoint().map(CheckpointStatus::timeNanos).orElse(Long.MIN_VALUE))
+                .addInteger(
+                        "checkpoint_duration_millis",
+                        row -> row.checkpoint()
+                                .map(CheckpointStatus::durationMillis)
+                                .orElse(null))
+                .addInteger(
+                        "checkpoint_bytes",
+                        row -> row.checkpoint().map(CheckpointStatus::byteCount).orElse(null))
+                .build();
+    }
+
+    static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Formats {@code timeNanos}, or returns {@code infinityText} for {@code Long.MIN_VALUE}. */
+    static String formatTime(long timeNanos, String infinityText) {
+        return timeNanos == Long.MIN_VALUE ? infinityText : ValueText.formatTimestamp(timeNanos);
+    }
+}

@@ -1,0 +1,2 @@
+/** Boxed values and rows as clients see them. */
+package io.bullpen.session.value;

@@ -1,0 +1,55 @@
+package io.bullpen.session;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A coordinator without workers, whose earliest cut and status the test sets. */
+final class FakeClusterControl implements ClusterControl {
+    volatile Catalog catalog = Catalog.EMPTY;
+    volatile ClusterStatus status = new ClusterStatus(List.of());
+    volatile Hold lastHold = new Hold.Nothing();
+    final Map<Integer, Long> earliestCutsByDataflow = new ConcurrentHashMap<>();
+
+    @Override
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public ClusterStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public CompletableFuture<Catalog> updateCatalog(Hold hold, Update update) {
+        lastHold = hold;
+        long earliestCutNanos = catalog.dataflows().values().stream()
+                .filter(dataflow ->
+                        hold instanceof Hold.Steps steps && steps.selector().test(dataflow))
+                .mapToLong(dataflow -> earliestCutsByDataflow.getOrDefault(dataflow.id(), Long.MIN_VALUE))
+                .reduce(Long.MIN_VALUE, Math::max);
+        return update.computeChanges(catalog, earliestCutNanos).thenApply(this::applyChanges);
+    }
+
+    @Override
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+        return CompletableFuture.completedFuture(applyChanges(List.of(new CatalogChange.RemoveDataflow(dataflowId))));
+    }
+
+    Catalog applyChanges(List<CatalogChange> changes) {
+        Catalog updated = catalog.apply(changes);
+        catalog = updated;
+        return updated;
+    }
+}

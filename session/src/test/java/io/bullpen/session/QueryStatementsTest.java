@@ -1,0 +1,166 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class QueryStatementsTest extends SessionFixture {
+    private static final String BARS = """
+            CREATE OR REPLACE QUERY bars AS SELECT window_start, COUNT(*) AS trade_count
+            FROM TABLE(%s(TABLE trades, DESCRIPTOR(ts), %s)) GROUP BY window_start, window_end
+            """;
+
+    @BeforeEach
+    void createTable() throws Exception {
+        execute(CREATE_TRADES);
+    }
+
+    @Test
+    void latestIsTheBeginningOfAnEmptyTopic() throws Exception {
+        assertThat(createQuery("a", "latest").startNanos()).isEqualTo(Long.MIN_VALUE);
+        assertThat(createQuery("b", "earliest").startNanos()).isEqualTo(Long.MIN_VALUE);
+        assertThat(control.catalog.dataflows()).hasSize(1);
+    }
+
+    @Test
+    void latestIsAtLeastAnAdvancedWatermark() throws Exception {
+        execute("ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2027-01-07 23:59:00'");
+        assertThat(createQuery("a", "latest").startNanos()).isEqualTo(toNanos(-60_000));
+    }
+
+    @Test
+    void latestIsAboveTheNewestRecordAndTheEarliestCut() throws Exception {
+        appendTrade(0, -60_000);
+        appendTrade(0, -60_100);
+        assertThat(createQuery("a", "latest").startNanos()).isEqualTo(toNanos(-59_000));
+        assertThat(getDataflow("a").startPoints())
+                .containsExactly(new SourcePoint(0, 2, toNanos(-60_200)), new SourcePoint(1, 0, Long.MIN_VALUE));
+
+        appendTrade(1, -50_500);
+        assertThat(createQuery("b", "latest").startNanos()).isEqualTo(toNanos(-50_000));
+
+        setEarliestCut("a", -40_001);
+        logCalls.clear();
+        assertThat(createQuery("c", "latest").startNanos()).isEqualTo(toNanos(-40_000));
+        assertThat(logCalls).doesNotContain("fetch");
+    }
+
+    @Test
+    void latestStartsBeforeARecordThatIsAheadOfItsLogTimestamp() throws Exception {
+        appendTrade(0, -5_000);
+        appendTrade(0, 30_000);
+        appendTrade(0, 0);
+
+        assertThat(createQuery("a", "latest").startNanos()).isEqualTo(toNanos(1_000));
+        assertThat(getDataflow("a").startPoints()).contains(new SourcePoint(0, 1, toNanos(-5_200)));
+    }
+
+    @Test
+    void latestUsesTheClockOnALiveStream() throws Exception {
+        appendTrade(0, simulator.getElapsedMillis());
+        createQuery("a", "latest");
+        simulator.runFor(2_000);
+        long newestMillis = simulator.getElapsedMillis();
+        appendTrade(0, newestMillis);
+        logCalls.clear();
+
+        assertThat(createQuery("b", "latest").startNanos()).isGreaterThan(toNanos(newestMillis));
+        assertThat(logCalls).doesNotContain("fetch", "listOffsets");
+    }
+
+    @Test
+    void historyRunsSeparatelyAndCoversOnlyUncoveredOffsets() throws Exception {
+        appendTrade(0, -60_000);
+        createQuery("live", "latest");
+        createQuery("history", "earliest");
+        createQuery("shared", "2027-01-07 12:00:00");
+        setEarliestCut("history", -70_000);
+        createQuery("repeated", "earliest");
+
+        assertThat(getDataflow("shared")).isEqualTo(getDataflow("history"));
+        assertThat(getDataflow("live").sideOutputRanges().get(0)).isEqualTo(new OffsetRange(1, Long.MAX_VALUE));
+        assertThat(getDataflow("history").sideOutputRanges()).isEqualTo(Map.of(0, new OffsetRange(0, 1)));
+        assertThat(getDataflow("repeated").sideOutputRanges()).isEmpty();
+        assertThat(getDataflow("repeated").primary()).isFalse();
+    }
+
+    @Test
+    void keepsADataflowWhileAnotherReliesOnItsSideOutputs() throws Exception {
+        appendTrade(0, -60_000);
+        createQuery("live", "latest");
+        createQuery("history", "earliest");
+
+        execute("DROP QUERY live");
+        assertThat(control.catalog.dataflows()).hasSize(2);
+        execute("DROP QUERY history");
+        assertThat(control.catalog.dataflows()).isEmpty();
+    }
+
+    @Test
+    void reusedNameGetsAnotherTopicWhileTheDroppedQueryCanWrite() throws Exception {
+        createQuery("other", "latest");
+        StandingQuery dropped = createQuery("q", "latest");
+        setEarliestCut("q", -1_500);
+        execute("DROP QUERY q");
+        StandingQuery created = createQuery("q", "latest");
+
+        assertThat(control.catalog.queries().get(dropped.id()).endNanos()).isEqualTo(toNanos(-1_500));
+        assertThat(getQuery("q").topic()).isEqualTo("bullpen.results.q-" + created.id());
+    }
+
+    @Test
+    void reusedNameGetsAnEmptiedTopicAfterTheDroppedQueryIsRemoved() throws Exception {
+        createQuery("q", "latest");
+        appendValue("bullpen.results.q", 0, "old row");
+        execute("DROP QUERY q");
+        assertThat(log.listOffsets("bullpen.results.q").join().getFirst().end()).isEqualTo(1);
+
+        createQuery("q", "latest");
+        assertThat(getQuery("q").topic()).isEqualTo("bullpen.results.q");
+        assertThat(log.listOffsets("bullpen.results.q").join().getFirst().end()).isZero();
+    }
+
+    @Test
+    void replacesAtABoundaryOfBothWindows() throws Exception {
+        execute(BARS.formatted("TUMBLE", "INTERVAL '2' SECOND"));
+        QueryEntry old = getQuery("bars");
+        setEarliestCut("bars", 100);
+        assertFails(
+                BARS.formatted("HOP", "INTERVAL '1' SECOND, INTERVAL '5' SECOND"),
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "omit results");
+        execute(BARS.formatted("TUMBLE", "INTERVAL '3' SECOND"));
+
+        assertThat(control.catalog.queries().get(old.query().id()).endNanos()).isEqualTo(toNanos(6_000));
+        assertThat(getQuery("bars").query().startNanos()).isEqualTo(toNanos(6_000));
+        assertThat(getQuery("bars").topic()).isEqualTo(old.topic());
+    }
+
+    @Test
+    void refusesDuplicateNameAndRecreatedSourceTopic() throws Exception {
+        createQuery("q", "latest");
+        assertFails("CREATE QUERY q AS SELECT symbol FROM trades", SqlState.DUPLICATE_OBJECT, "already exists");
+        topics.deleteTopic("trades");
+        topics.ensureTopic("trades", 2);
+        assertFails(
+                "CREATE QUERY r AS SELECT symbol FROM trades",
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "was deleted");
+    }
+
+    private StandingQuery createQuery(String name, String start) throws InterruptedException {
+        execute("CREATE QUERY %s WITH ('start' = '%s') AS SELECT symbol FROM trades".formatted(name, start));
+        return getQuery(name).query();
+    }
+
+    private void setEarliestCut(String queryName, long relativeMillis) {
+        control.earliestCutsByDataflow.put(getQuery(queryName).dataflowId(), toNanos(relativeMillis));
+    }
+}

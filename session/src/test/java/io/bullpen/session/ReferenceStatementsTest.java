@@ -1,0 +1,101 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.data.SqlState;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReferenceStatementsTest extends SessionFixture {
+    private static final String COPY_CSV = "COPY symbols FROM STDIN WITH (FORMAT csv, HEADER)";
+    private static final String SELECT_ALL = "SELECT * FROM symbols ORDER BY symbol";
+
+    @BeforeEach
+    void createTable() throws Exception {
+        execute(CREATE_SYMBOLS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "symbol,sector,lot\nA,\"Oil, Gas\",1\nB,,2",
+                "\uFEFFsymbol,sector,lot\r\nA,\"Oil, Gas\",1\r\n\r\nB,,2\r\n,,\r\n",
+                "Lot, Symbol ,note,SECTOR\n1.0, A ,x, \"Oil, Gas\"\n2,B,y,\n",
+                "symbol,sector,lot,,\nA,\"Oil, Gas\",1,,\nB,,2,,\n\\.\n",
+                "ticker,group,size\nA,\"Oil, Gas\",1\nB,,2\n"
+            })
+    void loadsCsvAsPeopleSaveIt(String data) throws Exception {
+        assertThat(copyData(COPY_CSV, data)).isEqualTo("COPY 2");
+        assertThat(queryRows(SELECT_ALL)).containsExactly("A|Oil, Gas|1", "B|NULL|2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            symbol,sector,lot/A,"x/y",1/B,y,ten | line 4: column "lot": invalid number "ten"
+            symbol,sector,lot/A,x,1//A,y,2      | line 4: primary key [A]
+            symbol,sector,lot/,x,1              | line 2: column "symbol" is NOT NULL
+            symbol,sector,lot/A,x,1,2           | line 2: expected 3 fields but found 4
+            symbol,sector,lot/A,"x,1/B,y,2      | line 2: a quote
+            symbol;sector;lot/A;x;1             | (FORMAT csv, DELIMITER ';')
+            Title,,/symbol,sector,lot/A,x,1     | line 2: the line holds the column names
+            sector,ticker,lot/x,A,1             | line 1: header [sector, ticker, lot] differs
+            """)
+    void namesLineAndCauseAndLoadsNothing(String lines, String expectedText) throws Exception {
+        assertThatThrownBy(() -> copyData(COPY_CSV, lines.replace('/', '\n'))).hasMessageContaining(expectedText);
+        assertThat(queryRows(SELECT_ALL)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv"})
+    void reloadsItsOwnOutput(String format) throws Exception {
+        execute(
+                "INSERT INTO symbols VALUES ('A', '', 1), ('B', NULL, NULL), (' C ', 'a\"b,\\\t\n', -3), ('D', '\\N', 4)");
+        List<String> expectedRows = queryRows(SELECT_ALL);
+        Result.CopyOut output = (Result.CopyOut) execute("COPY symbols TO STDOUT WITH (FORMAT %s)".formatted(format));
+
+        copyData(
+                "COPY symbols FROM STDIN WITH (FORMAT %s, REPLACE)".formatted(format),
+                String.join("", output.lines().readBatch()));
+        assertThat(queryRows(SELECT_ALL)).hasSize(4).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void insertsUpdatesAndDeletes() throws Exception {
+        execute("INSERT INTO symbols (lot, symbol) VALUES (1, 'A'), (2, 'B'), (3, 'C')");
+        assertThat(execute("UPDATE symbols SET lot = lot * 10, sector = LOWER(symbol) WHERE lot > 1"))
+                .isEqualTo(new Result.Completion("UPDATE 2"));
+        assertThat(execute("DELETE FROM symbols WHERE sector = 'b'")).isEqualTo(new Result.Completion("DELETE 1"));
+        assertFails("UPDATE symbols SET symbol = 'A' WHERE lot = 30", SqlState.UNIQUE_VIOLATION, "[A]");
+        assertFails(
+                "DELETE FROM symbols WHERE 1 / (lot - 1) = 0", SqlState.INVALID_PARAMETER_VALUE, "division by zero");
+
+        assertThat(queryRows("SELECT * FROM symbols ORDER BY lot DESC")).containsExactly("C|c|30", "A|NULL|1");
+    }
+
+    @Test
+    void changeTimeDependsOnTheReaders() throws Exception {
+        execute(CREATE_TRADES + "; INSERT INTO symbols VALUES ('A', 'x', 1)");
+        execute("CREATE QUERY q AS SELECT s.sector FROM trades t JOIN symbols s ON t.symbol = s.symbol");
+        control.earliestCutsByDataflow.put(getQuery("q").dataflowId(), toNanos(5));
+        execute("UPDATE symbols SET lot = 2");
+        control.earliestCutsByDataflow.clear();
+        execute("UPDATE symbols SET lot = 3");
+        assertThat(listChangeTimes()).containsExactly(Long.MIN_VALUE, toNanos(5), toNanos(5));
+
+        execute("DROP QUERY q; INSERT INTO symbols VALUES ('B', 'y', 4)");
+        assertThat(listChangeTimes()).containsOnly(Long.MIN_VALUE);
+        assertThat(queryRows(SELECT_ALL)).containsExactly("A|x|3", "B|y|4");
+    }
+
+    private List<Long> listChangeTimes() {
+        return control.catalog.references().get("symbols").changes().stream()
+                .map(ReferenceEntry.Change::timeNanos)
+                .toList();
+    }
+}

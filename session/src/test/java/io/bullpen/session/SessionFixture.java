@@ -1,0 +1,133 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.value.ValueText;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A session over the simulated log, which has the topic {@code trades} with two partitions. */
+abstract class SessionFixture {
+    static final String CREATE_TRADES = """
+            CREATE TABLE trades (symbol VARCHAR NOT NULL, ts TIMESTAMP(3) NOT NULL,
+              WATERMARK FOR ts AS ts - INTERVAL '0.2' SECOND)
+            WITH ('connector' = 'kafka', 'topic' = 'trades', 'format' = 'json')
+            """;
+    static final String CREATE_SYMBOLS = "CREATE TABLE symbols (symbol VARCHAR PRIMARY KEY, sector VARCHAR, lot INT)";
+
+    final Simulator simulator = new Simulator(1);
+    final SimulatedLog topics = new SimulatedLog(simulator);
+    final LogService log = makeSynchronous(LogService.class, topics.connect(new SimulatedProcess(simulator)));
+    final FakeClusterControl control = new FakeClusterControl();
+    final List<String> notices = new ArrayList<>();
+    final List<String> logCalls = new CopyOnWriteArrayList<>();
+    private final SqlSession session = new SqlEngine(
+                    control, log, Namespace.DEFAULT, () -> Instant.ofEpochMilli(simulator.getEpochMillis()))
+            .openSession("analyst", notices::add);
+
+    SessionFixture() {
+        topics.ensureTopic("trades", 2);
+    }
+
+    /** Converts milliseconds after the start of the simulation, 2027-01-08 00:00:00, to epoch nanoseconds. */
+    static long toNanos(long relativeMillis) {
+        return (Simulator.START_EPOCH_MILLIS + relativeMillis) * 1_000_000;
+    }
+
+    void appendTrade(int partition, long relativeMillis) {
+        appendValue(
+                "trades",
+                partition,
+                "{\"symbol\":\"A\",\"ts\":%d}".formatted(Simulator.START_EPOCH_MILLIS + relativeMillis));
+    }
+
+    void appendValue(String topic, int partition, String value) {
+        topics.appendRecord(new LogPartition(topic, partition), null, ByteSlice.ofUtf8(value), Map.of());
+    }
+
+    Result execute(String sql) throws InterruptedException {
+        Result result = null;
+        for (Command command : session.parseCommands(sql)) {
+            result = command.prepareExecution().action().execute();
+        }
+        return result;
+    }
+
+    /** Returns each row as its values joined by {@code |}: those of {@code columnNames}, or all if none is given. */
+    List<String> queryRows(String sql, String... columnNames) throws InterruptedException {
+        Execution execution = session.parseCommands(sql).getFirst().prepareExecution();
+        List<Column> columns = execution.columns();
+        return ((Result.Rows) execution.action().execute())
+                .cursor().readBatch().stream()
+                        .map(row -> IntStream.range(0, columns.size())
+                                .filter(index -> columnNames.length == 0
+                                        || List.of(columnNames)
+                                                .contains(columns.get(index).name()))
+                                .mapToObj(index -> row.get(index) == null
+                                        ? "NULL"
+                                        : ValueText.formatValue(
+                                                row.get(index),
+                                                columns.get(index).type()))
+                                .collect(Collectors.joining("|")))
+                        .toList();
+    }
+
+    String copyData(String sql, String data) throws InterruptedException {
+        return ((Result.CopyIn) execute(sql))
+                .loader()
+                .loadData(data.getBytes(StandardCharsets.UTF_8))
+                .tag();
+    }
+
+    void assertFails(String sql, SqlState expectedState, String expectedText) {
+        assertThatThrownBy(() -> execute(sql))
+                .hasMessageContaining(expectedText)
+                .isInstanceOfSatisfying(
+                        QueryException.class,
+                        error -> assertThat(error.getState()).isEqualTo(expectedState));
+    }
+
+    QueryEntry getQuery(String name) {
+        return CatalogLookup.requireQuery(control.catalog, name);
+    }
+
+    DataflowEntry getDataflow(String queryName) {
+        return CatalogLookup.getDataflow(control.catalog, getQuery(queryName));
+    }
+
+    /** Runs the simulator inside each call, because the session blocks the test's thread. */
+    private <T> T makeSynchronous(Class<T> type, T target) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    logCalls.add(method.getName());
+                    Object result = method.invoke(target, arguments);
+                    if (result instanceof CompletableFuture<?> future) {
+                        simulator.runUntil(future::isDone, 60_000);
+                    }
+                    return result instanceof LogReader reader ? makeSynchronous(LogReader.class, reader) : result;
+                }));
+    }
+}

@@ -1,0 +1,80 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.task.TaskMetric;
+import io.bullpen.dataflow.task.TaskStatus;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StatusStatementsTest extends SessionFixture {
+    @BeforeEach
+    void createQuery() throws Exception {
+        appendTrade(0, -60_000);
+        execute(CREATE_TRADES + "; CREATE QUERY q WITH ('format' = 'avro') AS SELECT symbol FROM trades");
+    }
+
+    @Test
+    void namesThePartitionThatHoldsTheOutput() throws Exception {
+        assertThat(queryRows("SHOW QUERIES", "state", "committed_time")).containsExactly("starting|NULL");
+        reportStalledTask();
+
+        assertThat(queryRows("SHOW QUERIES", "state", "committed_time", "rows", "detail")
+                        .getFirst())
+                .startsWith("stalled|2027-01-08 00:00:01|7|partition 1 of trades has held the output for 12 s")
+                .endsWith("ALTER TABLE trades ADVANCE WATERMARK");
+        assertThat(queryRows("SHOW WATERMARKS", "partition", "lag", "blocking")).containsExactly("0|40|f", "1|0|t");
+    }
+
+    @Test
+    void listsWorkersAndTaskMetrics() throws Exception {
+        reportStalledTask();
+        assertThat(queryRows("SHOW WORKERS")).containsExactly("w1|host:1|active|1|1|20");
+        assertThat(queryRows("SHOW TASKS", "worker", "late_records", "steps", "checkpoint_bytes"))
+                .containsExactly("w1|3|0|NULL");
+        assertThat(queryRows("EXPLAIN ANALYZE QUERY q"))
+                .containsAll(queryRows("EXPLAIN QUERY q"))
+                .contains("  late_records: total=3 task_max=3");
+    }
+
+    @Test
+    void describesTablesAndQueries() throws Exception {
+        assertThat(queryRows("SHOW TABLES")).containsExactly("trades|stream|trades|json|2|1");
+        assertThat(queryRows("DESCRIBE trades"))
+                .contains("column|ts|TIMESTAMP(3) NOT NULL", "property|watermark|ts - INTERVAL '0.2' SECOND");
+        assertThat(queryRows("DESCRIBE q"))
+                .contains("start|partition 0|offset 1, watermark 2027-01-07 23:58:59.8")
+                .anyMatch(row -> row.startsWith("property|avro schema|{"));
+        assertThat(queryRows("EXPLAIN SELECT ts FROM trades")).anyMatch(line -> line.contains("trades"));
+    }
+
+    private void reportStalledTask() {
+        DataflowEntry dataflow = getDataflow("q");
+        Generation.Recovery recovery = new Generation.Recovery(
+                1, new Checkpoint(Position.BEGINNING, List.of(), List.of()), List.of(), Map.of());
+        Generation generation =
+                new Generation(1, true, List.of(new Generation.TaskSlot("w1", 1, "host:1", 0)), recovery);
+        control.applyChanges(List.of(dataflow.withGeneration(generation)));
+        List<TaskStatus.PartitionStatus> partitions = List.of(
+                new TaskStatus.PartitionStatus(0, 60, 100, toNanos(9_000), 0),
+                new TaskStatus.PartitionStatus(1, 5, 5, toNanos(1_000), 12_000));
+        TaskStatus task = new TaskStatus(
+                dataflow.id(),
+                1,
+                0,
+                toNanos(1_000),
+                partitions,
+                Map.of(getQuery("q").query().id(), 7L),
+                Map.of(TaskMetric.LATE_RECORDS, 3L),
+                null);
+        control.status = new ClusterStatus(List.of(
+                new ClusterStatus.WorkerStatus("w1", "host:1", 1, ClusterStatus.State.ACTIVE, 20, List.of(task))));
+    }
+}

@@ -1,0 +1,71 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.SqlState;
+import org.junit.jupiter.api.Test;
+
+class TableStatementsTest extends SessionFixture {
+    @Test
+    void recordsTopicAndCreatesSideOutputs() throws Exception {
+        execute(CREATE_TRADES.replace("'json'", "'json', 'partitioned-by' = 'symbol'"));
+
+        StreamEntry stream = control.catalog.getStream("trades");
+        assertThat(stream.topicId())
+                .isEqualTo(log.describeTopic("trades").join().orElseThrow().id());
+        assertThat(stream.table().partitioning().partitionCount()).isEqualTo(2);
+        assertThat(log.describeTopic("bullpen.late.trades").join()).isPresent();
+        assertThat(log.describeTopic("bullpen.rejected.trades").join()).isPresent();
+    }
+
+    @Test
+    void refusesMissingTopicInvalidNameAndDuplicate() throws Exception {
+        assertFails(CREATE_TRADES.replace("'trades'", "'other'"), SqlState.UNDEFINED_OBJECT, "--create --topic other");
+        assertFails(CREATE_TRADES.replace("TABLE trades", "TABLE \"a b\""), SqlState.SYNTAX_ERROR, "topic name");
+        execute(CREATE_TRADES);
+        assertFails(CREATE_TRADES, SqlState.DUPLICATE_TABLE, "already exists");
+        execute(CREATE_TRADES.replace("TABLE", "TABLE IF NOT EXISTS"));
+        assertThat(notices).last().isEqualTo("table \"trades\" already exists, skipping");
+    }
+
+    @Test
+    void refusesDefinitionOnlyIfMostRecordsContradictIt() throws Exception {
+        appendTrade(0, 0);
+        appendTrade(1, 0);
+        appendValue("trades", 1, "invalid");
+
+        assertFails(CREATE_TRADES.replace("'json'", "'avro'"), SqlState.INVALID_TABLE_DEFINITION, "rejects 3 of 3");
+        execute(CREATE_TRADES);
+        assertThat(notices.getFirst()).contains("rejects 1 of 3", "partition 1, offset 1");
+    }
+
+    @Test
+    void dropsTableOnlyWithoutReaders() throws Exception {
+        execute(CREATE_TRADES + "; CREATE QUERY q AS SELECT symbol FROM trades");
+        assertFails("DROP TABLE trades", SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "read by q");
+        execute("DROP QUERY q; DROP TABLE trades; DROP TABLE IF EXISTS trades");
+        assertThat(control.catalog.streams()).isEmpty();
+    }
+
+    @Test
+    void advancesWatermarkAtEndOffsetsWhileReadersAreHeld() throws Exception {
+        execute(CREATE_TRADES);
+        appendTrade(1, 0);
+        String future = "ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 01:00:00'";
+
+        execute("ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:00'");
+        assertFails(future, SqlState.INVALID_PARAMETER_VALUE, "add FORCE");
+        assertFails(future + " PARTITION 2 FORCE", SqlState.INVALID_PARAMETER_VALUE, "0 to 1");
+        execute(future + " PARTITION 1 FORCE");
+
+        assertThat(control.lastHold).isEqualTo(new ClusterControl.Hold.Readers("trades"));
+        assertThat(control.catalog.getStream("trades").advances())
+                .containsExactly(
+                        new SourcePoint(0, 0, toNanos(0)),
+                        new SourcePoint(1, 1, toNanos(0)),
+                        new SourcePoint(1, 1, toNanos(3_600_000)));
+    }
+}
