@@ -18,5 +18,9 @@
       <groupId>io.bullpen</groupId>
       <artifactId>bullpen-formats</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,159 @@
+package io.bullpen.generator;
+
+import io.bullpen.environment.log.LogAppender;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.generator.options.Destination;
+import io.bullpen.generator.options.FeedOptions;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One running instance of a feed. Any thread may call it. */
+public final class Generator implements AutoCloseable {
+    private final FeedRun run;
+    private final List<WatermarkTimeline> timelines = new ArrayList<>();
+    private final CompletableFuture<Void> completion;
+
+    Generator(FeedOptions options, Supplier<CompletableFuture<LogAppender>> appenderFactory, InstantSource clock) {
+        checkStart(options, clock.instant());
+        int partitionCount = options.destination().partitionCount();
+        TradeSampler sampler = new TradeSampler(options);
+        List<int[]> assignments = options.parallelism().assignPartitions(partitionCount);
+        List<CompletableFuture<LogAppender>> appenders =
+                Stream.generate(appenderFactory).limit(assignments.size()).toList();
+        // Connecting precedes the start, so that a paced feed does not begin behind its schedule.
+        appenders.forEach(Generator::awaitOutcome);
+        long startMillis = chooseStart(options, clock.instant()).toEpochMilli();
+        run = new FeedRun(options, sampler, startMillis, clock, new FeedProgress(partitionCount), new AtomicBoolean());
+        List<CompletableFuture<Void>> shards = new ArrayList<>();
+        for (int i = 0; i < assignments.size(); i++) {
+            shards.add(startShard(assignments.get(i), appenders.get(i)));
+        }
+        completion = CompletableFuture.allOf(shards.toArray(CompletableFuture[]::new));
+    }
+
+    /** Starts writing to a topic that exists. It opens one appender per thread, and closes them at the end. */
+    public static Generator start(FeedOptions options, Supplier<CompletableFuture<LogAppender>> appenderFactory) {
+        return new Generator(options, appenderFactory, InstantSource.system());
+    }
+
+    /**
+     * Creates the topic with broker-assigned timestamps and the further settings in {@code configuration}, unless it
+     * exists. Blocks until it does.
+     *
+     * @throws IllegalArgumentException if the topic exists with another partition count
+     */
+    public static void createTopic(LogService log, Destination destination, Map<String, String> configuration) {
+        Map<String, String> settings = new TreeMap<>(configuration);
+        settings.putIfAbsent("message.timestamp.type", "LogAppendTime");
+        log.createTopic(destination.topic(), destination.partitionCount(), settings)
+                .join();
+        int actualCount = log.describeTopic(destination.topic())
+                .join()
+                .map(TopicDescription::partitionCount)
+                .orElse(destination.partitionCount());
+        if (actualCount != destination.partitionCount()) {
+            throw new IllegalArgumentException(
+                    "Topic %s has %d partitions, not %d; use that partition count or another topic"
+                            .formatted(destination.topic(), actualCount, destination.partitionCount()));
+        }
+    }
+
+    /** Returns the event time at which the feed starts. */
+    public Instant getStart() {
+        return Instant.ofEpochMilli(run.startMillis());
+    }
+
+    /** Returns a time above the event time of every trade. */
+    public Instant getEnd() {
+        return getStart().plus(run.options().schedule().duration());
+    }
+
+    public FeedProgress getProgress() {
+        return run.progress();
+    }
+
+    /** Completes when every trade is acknowledged. If an append fails, all threads stop and it fails with the cause. */
+    public CompletableFuture<Void> getCompletion() {
+        return completion;
+    }
+
+    /**
+     * Returns the scheduled send time, rounded down to a millisecond, of the record that first raises the lowest
+     * watermark of this instance's partitions to {@code watermarkNanos} or above. A window is final at the watermark of
+     * its end, and a row at its event time plus 1 ns. Both times count from the Unix epoch.
+     *
+     * @return empty if that record has not been created yet; may be empty if it is more than 17 minutes old
+     */
+    public OptionalLong findSendTimeNanos(long watermarkNanos) {
+        long latest = Long.MIN_VALUE;
+        for (WatermarkTimeline timeline : timelines) {
+            OptionalLong sendTime = timeline.findSendTimeNanos(watermarkNanos);
+            if (sendTime.isEmpty()) {
+                return sendTime;
+            }
+            latest = Math.max(latest, sendTime.getAsLong());
+        }
+        return OptionalLong.of(latest);
+    }
+
+    /** Stops creating trades, sends those that exist, and waits for the threads. {@link #getCompletion} has the outcome. */
+    @Override
+    public void close() {
+        run.stopRequested().set(true);
+        awaitOutcome(completion);
+    }
+
+    private CompletableFuture<Void> startShard(int[] partitions, CompletableFuture<LogAppender> appender) {
+        Thread.Builder thread = Thread.ofPlatform().daemon().name("generator-" + timelines.size());
+        WatermarkTimeline timeline = new WatermarkTimeline();
+        timelines.add(timeline);
+        return CompletableFuture.runAsync(() -> runShard(partitions, timeline, appender), thread::start);
+    }
+
+    private void runShard(int[] partitions, WatermarkTimeline timeline, CompletableFuture<LogAppender> openedAppender) {
+        try (LogAppender appender = openedAppender.join()) {
+            new FeedShard(run, partitions, timeline, appender).writeFeed();
+        } catch (RuntimeException | Error failure) {
+            run.stopRequested().set(true);
+            throw failure;
+        }
+    }
+
+    /** Waits until {@code future} has succeeded or failed. */
+    private static void awaitOutcome(CompletableFuture<?> future) {
+        future.handle((_, _) -> true).join();
+    }
+
+    private static void checkStart(FeedOptions options, Instant now) {
+        Instant start = options.schedule().start();
+        Instant latestStart = getLatestPreloadStart(options, now);
+        if (!options.schedule().paced() && start != null && start.isAfter(latestStart)) {
+            throw new IllegalArgumentException(
+                    "A preloaded feed that starts at %s ends in the future; start at or before %s"
+                            .formatted(start, latestStart));
+        }
+    }
+
+    private static Instant chooseStart(FeedOptions options, Instant now) {
+        Instant defaultStart = options.schedule().paced()
+                ? now
+                : getLatestPreloadStart(options, now).truncatedTo(ChronoUnit.SECONDS);
+        return Objects.requireNonNullElse(options.schedule().start(), defaultStart);
+    }
+
+    private static Instant getLatestPreloadStart(FeedOptions options, Instant now) {
+        return now.minus(options.schedule().duration()).minus(options.disorder().maxDelay());
+    }
+}
