@@ -1,0 +1,173 @@
+package io.bullpen.kafka;
+
+import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.TestRecord.encodeValues;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.broker.BrokerSettings;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogAppender;
+import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.RecordChunk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests that each need a cluster of their own. */
+@Timeout(180)
+class BrokerFailureTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void writesExactlyOnceWhileLeadersAndCoordinatorsMove() {
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3))) {
+            List<LogPartition> committed = cluster.createPartitions("committed", 3);
+            List<LogPartition> appended = cluster.createPartitions("appended", 3);
+            LogWriter writer = cluster.log.openWriter("moving").join();
+            LogAppender appender = cluster.log.openAppender().join();
+            LogReader reader = cluster.log.openReader();
+            var restarts = CompletableFuture.runAsync(() -> {
+                for (int id = 0; id < 3; id++) {
+                    cluster.stopBroker(id);
+                    cluster.startBroker(id);
+                }
+            });
+            List<String> expected = new ArrayList<>();
+            long[] offsets = new long[3];
+            int readCount = 0;
+            while (!restarts.isDone()) {
+                List<String> values = List.of("a" + expected.size(), "b" + expected.size());
+                expected.addAll(values);
+                var append = appender.append(encodeForEach(appended, values));
+                writer.commit(encodeForEach(committed, values)).join();
+                append.join();
+                readCount += countNewRecords(reader, committed, offsets);
+            }
+            restarts.join();
+            while (readCount < 3 * expected.size()) {
+                readCount += countNewRecords(reader, committed, offsets);
+            }
+            assertThat(readCount).isPositive().isEqualTo(3 * expected.size());
+            Stream.concat(committed.stream(), appended.stream())
+                    .forEach(partition ->
+                            assertThat(cluster.readValues(partition)).isEqualTo(expected));
+        }
+    }
+
+    @Test
+    void continuesAfterRestartAndDetectsLogThatLostItsEnd() throws IOException {
+        List<BrokerSettings> settings = BrokerSettings.forLoopback(directory, 1);
+        try (TestCluster cluster = new TestCluster(settings)) {
+            LogPartition intact = cluster.createPartition("intact");
+            LogPartition truncated = cluster.createPartition("truncated");
+            Path segment = settings.getFirst().dataDirectory().resolve("truncated-0/00000000000000000000.log");
+            LogWriter writer = cluster.log.openWriter("restart").join();
+            writer.commit(List.of(encodeValues(intact, List.of("before")))).join();
+            appendValues(cluster, truncated, "synced");
+            byte[] syncedBytes = Files.readAllBytes(segment);
+            appendValues(cluster, truncated, "lost");
+            LogReader reader = cluster.log.openReader();
+            assertThat(countNewRecords(reader, List.of(truncated), new long[1])).isEqualTo(2);
+
+            cluster.stopBroker(0);
+            var commit = writer.commit(List.of(encodeValues(intact, List.of("during"))));
+            Files.write(segment, syncedBytes);
+            cluster.startBroker(0);
+            commit.join();
+            appendValues(cluster, truncated, "replacement", "next");
+
+            assertThat(cluster.readValues(intact)).containsExactly("before", "during");
+            assertFails(
+                    reader.fetch(List.of(new PartitionFetch(truncated, null, 2, 1000)), 0),
+                    Reason.DATA_MISSING,
+                    "offset 2",
+                    "truncation");
+        }
+    }
+
+    @Test
+    void refusesTransactionVersionOne() throws Exception {
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1));
+                var admin = cluster.openAdmin()) {
+            var downgrade = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+            admin.updateFeatures(Map.of("transaction.version", downgrade), new UpdateFeaturesOptions())
+                    .all()
+                    .get();
+            // The broker applies metadata in order, so it has the downgrade once it has this topic.
+            cluster.createPartition("later");
+            assertFails(cluster.log.openWriter("old"), Reason.REFUSED, "transaction.version=1", "upgrade");
+        }
+    }
+
+    @Test
+    @Timeout(1800)
+    @EnabledIfSystemProperty(
+            named = "bullpen.slowTests",
+            matches = "true",
+            disabledReason = "commits 33,000 transactions")
+    void changesProducerIdWhenTheEpochOverflows() throws Exception {
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1));
+                var admin = cluster.openAdmin()) {
+            LogPartition partition = cluster.createPartition("epochs");
+            LogWriter writer = cluster.log.openWriter("epochs").join();
+            long firstId = admin.describeTransactions(List.of("epochs"))
+                    .description("epochs")
+                    .get()
+                    .producerId();
+            List<String> values =
+                    IntStream.range(0, 33_000).mapToObj(Integer::toString).toList();
+            values.forEach(value -> writer.commit(List.of(encodeValues(partition, List.of(value))))
+                    .join());
+            assertThat(admin.describeTransactions(List.of("epochs"))
+                            .description("epochs")
+                            .get()
+                            .producerId())
+                    .isNotEqualTo(firstId);
+            assertThat(cluster.readValues(partition)).isEqualTo(values);
+        }
+    }
+
+    private static void appendValues(TestCluster cluster, LogPartition partition, String... values) {
+        try (LogAppender appender = cluster.log.openAppender().join()) {
+            appender.append(List.of(encodeValues(partition, List.of(values)))).join();
+        }
+    }
+
+    private static List<RecordChunk> encodeForEach(List<LogPartition> partitions, List<String> values) {
+        return partitions.stream()
+                .map(partition -> encodeValues(partition, values))
+                .toList();
+    }
+
+    private static int countNewRecords(LogReader reader, List<LogPartition> partitions, long[] offsets) {
+        var requests = partitions.stream()
+                .map(partition -> new PartitionFetch(partition, null, offsets[partition.index()], 1 << 20))
+                .toList();
+        List<FetchedRecords> results = reader.fetch(requests, 20).join();
+        int recordCount = 0;
+        for (int index = 0; index < offsets.length; index++) {
+            offsets[index] = results.get(index).nextOffset();
+            while (results.get(index).records().advance()) {
+                recordCount++;
+            }
+        }
+        return recordCount;
+    }
+}
