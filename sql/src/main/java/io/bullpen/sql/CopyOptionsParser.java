@@ -98,12 +98,6 @@ final class CopyOptionsParser {
 
     private String readString() {
         cursor.tryConsume("as");
-        boolean escaped = cursor.tryConsume("e");
-        Token token = cursor.readToken(Token.Kind.STRING, "a string in single quotes");
-        try {
-            return escaped ? token.value().translateEscapes() : token.value();
-        } catch (IllegalArgumentException _) {
-            throw cursor.createSyntaxError(token, "write \\\\ for a backslash");
-        }
+        return cursor.readToken(Token.Kind.STRING, "a string in single quotes").value();
     }
 }

@@ -28,6 +28,9 @@ final class Conditions {
     }
 
     static Expression buildNot(Expression operand) {
+        if (operand instanceof Call call && call.function() == ScalarFunction.NOT) {
+            return call.arguments().getFirst();
+        }
         return new Call(
                 ScalarFunction.NOT, List.of(Coercions.requireBoolean(operand, "the operand of NOT")), SqlType.BOOLEAN);
     }

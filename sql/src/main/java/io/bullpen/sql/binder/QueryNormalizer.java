@@ -2,6 +2,8 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.Intervals;
 import io.bullpen.sql.lexer.Timestamps;
@@ -71,7 +73,7 @@ final class QueryNormalizer {
             switch (token.kind()) {
                 case WORD -> normalizeWord(previous, token);
                 case QUOTED_IDENTIFIER -> appendIdentifier(previous, token);
-                case STRING -> appendOperand(SqlScript.quoteString(token.value()), token);
+                case STRING -> appendString(previous, token);
                 case SYMBOL -> normalizeSymbol(previous, token);
                 case NUMBER -> {
                     requireLimit(token, token.value().length(), MAX_NUMBER_LENGTH, "digits in a number; round it");
@@ -110,6 +112,7 @@ final class QueryNormalizer {
         return switch (word.value()) {
             case "left", "right" -> !next.matches("(");
             case "for" -> isInCall("substring");
+            case "to" -> isInCall("floor");
             case "rows", "range" ->
                 (!brackets.isEmpty() && brackets.getFirst().isWindow())
                         || cursor.peekToken(-3).matches("offset");
@@ -131,7 +134,7 @@ final class QueryNormalizer {
     private void normalizeSymbol(Token previous, Token token) {
         if (token.matches("::") && !lines.isEmpty()) {
             lines.add(operandStart, new Line("CAST(", lines.get(operandStart).token()));
-            lines.add(new Line("AS \"" + TypeParser.readType(cursor) + "\")", token));
+            lines.add(new Line("AS \"" + readPostfixType(previous) + "\")", token));
             return;
         }
         if (token.matches("(") || token.matches("case")) {
@@ -143,6 +146,20 @@ final class QueryNormalizer {
         }
         boolean precedesType = token.matches("as") && isInCall("cast");
         lines.add(new Line(precedesType ? "AS \"" + TypeParser.readType(cursor) + '"' : token.value(), token));
+    }
+
+    /** In PostgreSQL, {@code x::numeric} keeps every digit, and drivers send decimal parameters in that form. */
+    private SqlType readPostfixType(Token operand) {
+        SqlType type = TypeParser.readType(cursor);
+        Token last = cursor.peekToken(-1);
+        if (type.kind() != TypeKind.DECIMAL || last.matches(")") || operand.matches("null")) {
+            return type;
+        }
+        Literal literal = operand.isIdentifier() ? null : Literals.tryParse(operand.value(), type);
+        if (literal == null) {
+            throw cursor.createSyntaxError(last, "add a precision and a scale, as in DECIMAL(18, 4)");
+        }
+        return TypeRules.promoteType(literal.type(), type);
     }
 
     private void openBracket(Token previous, Token token) {
@@ -163,6 +180,13 @@ final class QueryNormalizer {
             operandStart = lines.size();
         }
         lines.add(new Line(SqlScript.quoteIdentifier(token.value()), token));
+    }
+
+    /** Calcite takes only a number as a row count, but a client may bind one as a string. */
+    private void appendString(Token previous, Token token) {
+        boolean isRowCount = (previous.matches("limit") || previous.matches("offset"))
+                && token.value().matches("[0-9]{1,18}");
+        appendOperand(isRowCount ? token.value() : SqlScript.quoteString(token.value()), token);
     }
 
     private void appendOperand(String text, Token token) {

@@ -8,6 +8,6 @@
  * </pre>
  *
  * <p>A subquery adds no node. Its columns are expressions that the outer query inlines, which is sound because errors
- * are values. So a plan has one projection, at its root. Nothing is simplified except exact conversions of literals.
+ * are values. So a plan has one projection, at its root. No expression that could fail is folded or dropped.
  */
 package io.bullpen.sql.binder;

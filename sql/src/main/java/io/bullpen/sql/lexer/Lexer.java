@@ -3,10 +3,13 @@ package io.bullpen.sql.lexer;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Splits SQL text into tokens. It accepts any text, so that a script can be split before it is validated. */
 public final class Lexer {
     private static final List<String> SYMBOL_PAIRS = List.of("::", "<=", ">=", "<>", "!=", "||", "=>");
+    private static final Pattern NUMERIC_ESCAPE = Pattern.compile("[0-7]{1,3}|x\\p{XDigit}{1,2}|u\\p{XDigit}{4}");
 
     private final String text;
     private final int offset;
@@ -39,7 +42,11 @@ public final class Lexer {
         int start = index;
         char first = peekChar(0);
         if (first == '\'' || first == '"' || first == '`') {
-            return readQuoted(first);
+            return readQuoted(start);
+        }
+        if (Character.toLowerCase(first) == 'e' && peekChar(1) == '\'') {
+            index++;
+            return readQuoted(start);
         }
         if (Character.isLetter(first) || first == '_') {
             skipWhile(character -> Character.isLetterOrDigit(character) || character == '_' || character == '$');
@@ -60,8 +67,10 @@ public final class Lexer {
         return createToken(kind, text.substring(start, index), start);
     }
 
-    private Token readQuoted(char quote) {
-        int start = index++;
+    /** Reads from an opening quote. If the prefix E precedes it at {@code start}, backslashes escape. */
+    private Token readQuoted(int start) {
+        boolean hasEscapes = start < index;
+        char quote = text.charAt(index++);
         StringBuilder content = new StringBuilder();
         while (index < text.length()) {
             char character = text.charAt(index++);
@@ -72,9 +81,24 @@ public final class Lexer {
                 }
                 index++;
             }
-            content.append(character);
+            content.append(hasEscapes && character == '\\' && index < text.length() ? readEscape() : character);
         }
         return createToken(Token.Kind.UNTERMINATED, String.valueOf(quote), start);
+    }
+
+    private char readEscape() {
+        Matcher number = NUMERIC_ESCAPE.matcher(text).region(index, text.length());
+        if (number.lookingAt()) {
+            index = number.end();
+            String digits = number.group();
+            return (char)
+                    (isDigit(digits.charAt(0))
+                            ? Integer.parseInt(digits, 8)
+                            : Integer.parseInt(digits.substring(1), 16));
+        }
+        char character = text.charAt(index++);
+        int controlIndex = "bfnrt".indexOf(character);
+        return controlIndex < 0 ? character : "\b\f\n\r\t".charAt(controlIndex);
     }
 
     private void skipNumber() {

@@ -1,0 +1,103 @@
+package io.bullpen.cli;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.kafka.KafkaLogService;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Selects a Kafka cluster, and the topics of one Bullpen cluster in it. */
+public final class KafkaOptions {
+    @Mixin
+    private DataDirectoryOption directory = new DataDirectoryOption();
+
+    @Option(
+            names = "--kafka",
+            paramLabel = "HOSTS",
+            description = "Bootstrap brokers as host:port,... Default: the local cluster's.")
+    private @Nullable String bootstrapServers;
+
+    @Option(
+            names = "--kafka-config",
+            paramLabel = "FILE",
+            description = "A file of Kafka client properties, such as those for TLS.")
+    private @Nullable Path propertiesFile;
+
+    @Option(
+            names = "--kafka-timeout",
+            paramLabel = "DURATION",
+            defaultValue = "20s",
+            description = "How long to wait for the first answer from Kafka.")
+    private Duration connectTimeout = Duration.ZERO;
+
+    @Option(
+            names = "--prefix",
+            paramLabel = "NAME",
+            description = "The prefix of Bullpen's topics and transactional IDs.")
+    private String prefix = Namespace.DEFAULT.prefix();
+
+    public Path getDataDirectory() {
+        return directory.getDirectory();
+    }
+
+    public Namespace getNamespace() {
+        return new Namespace(prefix);
+    }
+
+    /** Returns a log service whose brokers have answered. The user's properties override {@code defaultProperties}. */
+    public KafkaLogService connectLog(Map<String, String> defaultProperties) throws IOException, InterruptedException {
+        String servers = bootstrapServers != null
+                ? bootstrapServers
+                : directory.openCluster().readTopology().resolveKafka();
+        KafkaLogService log = createLog(servers, readProperties(defaultProperties));
+        try {
+            var _ = log.describeTopic(getNamespace().getCatalogPartition().topic())
+                    .get(connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
+            return log;
+        } catch (ExecutionException | TimeoutException failure) {
+            log.close();
+            throw createConnectionError(servers, failure);
+        }
+    }
+
+    private KafkaLogService createLog(String servers, Map<String, String> properties) {
+        try {
+            return new KafkaLogService(servers, properties);
+        } catch (RuntimeException failure) {
+            throw createConnectionError(servers, failure);
+        }
+    }
+
+    private CommandException createConnectionError(String servers, Exception failure) {
+        String reason = failure instanceof TimeoutException
+                ? "no answer within " + connectTimeout.toSeconds() + " s"
+                : Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
+        return new CommandException(
+                "cannot use Kafka at %s (%s); check the address and that the brokers run".formatted(servers, reason),
+                failure);
+    }
+
+    private Map<String, String> readProperties(Map<String, String> defaults) throws IOException {
+        Map<String, String> merged = new TreeMap<>(defaults);
+        if (propertiesFile != null) {
+            try (Reader reader = Files.newBufferedReader(propertiesFile)) {
+                Properties properties = new Properties();
+                properties.load(reader);
+                properties.forEach((name, value) -> merged.put(name.toString(), value.toString()));
+            }
+        }
+        return merged;
+    }
+}

@@ -1,0 +1,57 @@
+package io.bullpen.cli;
+
+import io.bullpen.cli.local.ClusterTopology;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape a local cluster. Each one that is absent keeps its earlier value. */
+public final class TopologyOptions {
+    @Option(names = "--workers", paramLabel = "N", description = "Worker processes. Default: 2, or 1 below 4 cores.")
+    private @Nullable Integer workerCount;
+
+    @Option(names = "--coordinators", paramLabel = "N", description = "Coordinator processes. Default: 1.")
+    private @Nullable Integer coordinatorCount;
+
+    @Option(names = "--brokers", paramLabel = "N", description = "Bundled Kafka brokers. Default: 1.")
+    private @Nullable Integer brokerCount;
+
+    @Option(names = "--kafka", paramLabel = "HOSTS", description = "Use this Kafka cluster instead of bundled brokers.")
+    private @Nullable String externalKafka;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of 30 ports, plus one per worker. Default: 7400.")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Task threads per worker. Default: cores / workers.")
+    private @Nullable Integer threadCount;
+
+    @Option(
+            names = "--worker-heap",
+            paramLabel = "SIZE",
+            description = "Heap per worker, such as 4g. Default: derived from memory.")
+    private @Nullable String workerHeap;
+
+    @Option(
+            names = "--sync",
+            negatable = true,
+            description = "Make a single broker sync each write to disk. Default: on.")
+    private @Nullable Boolean sync;
+
+    public ClusterTopology applyTo(ClusterTopology base) {
+        if (brokerCount != null && externalKafka != null) {
+            throw new CommandException("--brokers and --kafka exclude each other; pass one of them");
+        }
+        return new ClusterTopology(
+                Objects.requireNonNullElse(workerCount, base.workerCount()),
+                Objects.requireNonNullElse(coordinatorCount, base.coordinatorCount()),
+                externalKafka != null ? 0 : Objects.requireNonNullElse(brokerCount, base.brokerCount()),
+                externalKafka != null || brokerCount != null ? externalKafka : base.externalKafka(),
+                Objects.requireNonNullElse(basePort, base.basePort()),
+                threadCount != null ? threadCount : base.threadCount(),
+                workerHeap != null ? workerHeap : base.workerHeap(),
+                sync != null ? sync : base.sync());
+    }
+}

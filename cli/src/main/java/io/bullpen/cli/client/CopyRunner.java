@@ -1,0 +1,79 @@
+package io.bullpen.cli.client;
+
+import io.bullpen.cli.CommandException;
+import io.bullpen.sql.lexer.Lexer;
+import io.bullpen.sql.lexer.Token;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
+
+/** Runs everything that uses the COPY protocol: COPY, its client-side form with a file, and SUBSCRIBE. */
+record CopyRunner(CopyManager copyManager, PrintWriter output) {
+    private static final Pattern FILE_COPY = Pattern.compile(
+            "(?i)(?<source>\\(.*\\)(?=\\s+to\\s)|.+?)\\s+(?<direction>from|to)\\s+(?:'(?<quoted>(?:[^']|'')*)'|(?<plain>\\S+))(?<options>.*)");
+
+    static boolean isSubscribe(String sql) {
+        return new Lexer(sql, 0).readToken().matches("subscribe");
+    }
+
+    /** Returns false if {@code sql} is not a statement for this class. */
+    boolean tryRunStatement(String sql) throws SQLException, IOException {
+        Lexer lexer = new Lexer(sql, 0);
+        if (isSubscribe(sql)) {
+            printRows(copyManager.copyOut("COPY (" + sql + ") TO STDOUT CSV HEADER"), output);
+        } else if (!lexer.readToken().matches("copy")) {
+            return false;
+        } else if (Stream.generate(lexer::readToken)
+                .takeWhile(token -> token.kind() != Token.Kind.END)
+                .anyMatch(token -> token.matches("stdin"))) {
+            output.println("COPY " + copyManager.copyIn(sql, System.in));
+        } else {
+            printRows(copyManager.copyOut(sql), output);
+        }
+        return true;
+    }
+
+    void runFileCopy(String argument) throws SQLException, IOException {
+        Matcher parts = FILE_COPY.matcher(argument);
+        if (!parts.matches()) {
+            throw new CommandException("\\copy needs FROM or TO and a file. " + ScriptRunner.HELP);
+        }
+        String file = parts.group("quoted") == null
+                ? parts.group("plain")
+                : parts.group("quoted").replace("''", "'");
+        boolean loads = parts.group("direction").equalsIgnoreCase("from");
+        String sql = String.join(
+                " ", "COPY", parts.group("source"), loads ? "FROM STDIN" : "TO STDOUT", parts.group("options"));
+        if (file.equalsIgnoreCase(loads ? "stdin" : "stdout")) {
+            tryRunStatement(sql);
+        } else if (loads) {
+            try (InputStream input = new FileInputStream(file)) {
+                output.println("COPY " + copyManager.copyIn(sql, input));
+            }
+        } else {
+            try (PrintWriter target = new PrintWriter(file, StandardCharsets.UTF_8)) {
+                output.println("COPY " + printRows(copyManager.copyOut(sql), target));
+            }
+        }
+    }
+
+    /** Flushes each row, because a subscription has no end. Returns the row count. */
+    private static long printRows(CopyOut copy, PrintWriter target) throws SQLException, IOException {
+        for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
+            target.print(new String(row, StandardCharsets.UTF_8));
+            if (target.checkError()) {
+                copy.cancelCopy();
+                throw new IOException("the output is closed or its disk is full");
+            }
+        }
+        return copy.getHandledRowCount();
+    }
+}

@@ -1,0 +1,2 @@
+/** The SQL client, on the PostgreSQL JDBC driver. */
+package io.bullpen.cli.client;

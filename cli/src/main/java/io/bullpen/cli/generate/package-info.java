@@ -1,0 +1,2 @@
+/** The {@code generate} command. */
+package io.bullpen.cli.generate;

@@ -1,0 +1,93 @@
+package io.bullpen.cli.local;
+
+import io.bullpen.cli.CommandException;
+import io.bullpen.cli.node.HealthReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt to start the missing nodes of a cluster. If it fails or is interrupted, it kills those it started. */
+final class ClusterStartup {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterStartup.class);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final ClusterTopology topology;
+    private final LocalCluster.Lifetime lifetime;
+    private final List<NodeProcess> started = new CopyOnWriteArrayList<>();
+    private boolean canceled;
+
+    ClusterStartup(ClusterTopology topology, LocalCluster.Lifetime lifetime) {
+        this.topology = topology;
+        this.lifetime = lifetime;
+    }
+
+    /** Starts each of {@code phases} when the one before is ready, then waits for a leader that knows the new workers. */
+    void startNodes(List<List<NodeProcess>> phases) throws IOException, InterruptedException {
+        Thread shutdownHook = new Thread(this::killStartedNodes);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        try {
+            for (List<NodeProcess> phase : phases) {
+                startMissingNodes(phase);
+                awaitCondition("the nodes did not start", this::checkNodesReady);
+            }
+            awaitCondition(
+                    "the workers did not join a leading coordinator", () -> checkNodesReady() && checkWorkersJoined());
+        } catch (IOException | InterruptedException | RuntimeException failure) {
+            killStartedNodes();
+            throw failure;
+        }
+        if (lifetime == LocalCluster.Lifetime.UNTIL_STOPPED) {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        }
+    }
+
+    private synchronized void startMissingNodes(List<NodeProcess> processes) throws IOException {
+        for (NodeProcess process : processes) {
+            if (!canceled && !process.isRunning()) {
+                process.startProcess(topology, lifetime);
+                started.add(process);
+            }
+        }
+    }
+
+    private synchronized void killStartedNodes() {
+        try {
+            if (!canceled) {
+                canceled = true;
+                NodeProcess.killAll(started);
+            }
+        } catch (IOException | InterruptedException failure) {
+            LOGGER.error("Could not confirm that the nodes have exited", failure);
+        }
+    }
+
+    private boolean checkNodesReady() throws IOException {
+        boolean ready = true;
+        for (NodeProcess process : started) {
+            ready &= process.checkReady();
+        }
+        return ready;
+    }
+
+    private boolean checkWorkersJoined() {
+        List<String> workerIds = started.stream()
+                .map(NodeProcess::node)
+                .filter(node -> node.role() == Role.WORKER)
+                .map(LocalNode::getId)
+                .toList();
+        return topology.listNodes(Role.COORDINATOR).stream()
+                .flatMap(node -> HealthReport.tryFetch(node.getHttpUrl()).stream())
+                .anyMatch(health -> health.leader() && health.workers().containsAll(workerIds));
+    }
+
+    private static void awaitCondition(String failure, Polling.Condition condition)
+            throws IOException, InterruptedException {
+        if (!Polling.waitUntil(TIMEOUT, condition)) {
+            throw new CommandException(
+                    "%s within %d s; see */node.log in the data directory".formatted(failure, TIMEOUT.toSeconds()));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.bullpen.cli.local;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of a local cluster. A null component is derived from the others and the machine.
+ *
+ * @param externalKafka the bootstrap addresses of an existing Kafka cluster, if {@code brokerCount} is 0
+ * @param threadCount the task threads of each worker
+ * @param workerHeap a size in the syntax of {@code -Xmx}
+ * @param sync true if a single broker syncs each write to disk; three or more replicate it instead
+ */
+public record ClusterTopology(
+        int workerCount,
+        int coordinatorCount,
+        int brokerCount,
+        @Nullable String externalKafka,
+        int basePort,
+        @Nullable Integer threadCount,
+        @Nullable String workerHeap,
+        boolean sync) {
+    public ClusterTopology {
+        requireRange("--workers", workerCount, 0, 1_000);
+        requireRange("--coordinators", coordinatorCount, 1, 5);
+        requireRange("--brokers", brokerCount, externalKafka == null ? 1 : 0, externalKafka == null ? 7 : 0);
+        requireRange("--base-port", basePort, 1, 65_536 - Role.WORKER.firstPortOffset - workerCount);
+        requireRange("--threads", Objects.requireNonNullElse(threadCount, 1), 1, 1_024);
+        if (workerHeap != null && !workerHeap.matches("[1-9][0-9]*[mMgG]")) {
+            throw new IllegalArgumentException(
+                    "--worker-heap is %s; use a size such as 512m or 4g".formatted(workerHeap));
+        }
+    }
+
+    public static ClusterTopology createDefault() {
+        return new ClusterTopology(
+                Runtime.getRuntime().availableProcessors() < 4 ? 1 : 2, 1, 1, null, 7400, null, null, true);
+    }
+
+    public int resolveThreadCount() {
+        return Objects.requireNonNullElse(
+                threadCount, Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, workerCount)));
+    }
+
+    public String resolveKafka() {
+        return externalKafka != null
+                ? externalKafka
+                : listNodes(Role.BROKER).stream()
+                        .map(node -> LocalNode.HOST + ":" + node.getClientPort())
+                        .collect(Collectors.joining(","));
+    }
+
+    List<LocalNode> listNodes(Role... roles) {
+        return Arrays.stream(roles)
+                .flatMap(role ->
+                        IntStream.range(0, countNodes(role)).mapToObj(index -> new LocalNode(role, index, basePort)))
+                .toList();
+    }
+
+    private int countNodes(Role role) {
+        return switch (role) {
+            case BROKER -> brokerCount;
+            case COORDINATOR -> coordinatorCount;
+            case WORKER -> workerCount;
+        };
+    }
+
+    private static void requireRange(String option, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(
+                    "%s is %d; use a value from %d to %d".formatted(option, value, minimum, maximum));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.bullpen.cli.local;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.cli.CommandException;
+import io.bullpen.cli.node.HealthReport;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Starts, inspects and stops the cluster of one data directory. All of its state is in that directory. */
+public final class LocalCluster {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+
+    /** How long started nodes run. */
+    public enum Lifetime {
+        UNTIL_STOPPED,
+        /** At most as long as this process, however it ends. */
+        THIS_PROCESS
+    }
+
+    private final Path directory;
+    private final Path topologyFile;
+
+    public LocalCluster(Path directory) {
+        this.directory = directory.toAbsolutePath().normalize();
+        topologyFile = this.directory.resolve("cluster.json");
+    }
+
+    /** Returns the topology of the latest start, if there was one. */
+    public Optional<ClusterTopology> findTopology() throws IOException {
+        return Files.exists(topologyFile)
+                ? Optional.of(JSON.readValue(topologyFile.toFile(), ClusterTopology.class))
+                : Optional.empty();
+    }
+
+    /** Stops the nodes that {@code topology} no longer has, starts those that are not running, and waits for them. */
+    public LocalStatus startNodes(ClusterTopology topology, Lifetime lifetime)
+            throws IOException, InterruptedException {
+        Files.createDirectories(directory);
+        try (FileChannel lockFile = openLockFile();
+                var _ = lockFile.lock()) {
+            ClusterTopology previous = findTopology().orElse(topology);
+            validateChange(previous, topology);
+            List<NodeProcess> removed = new ArrayList<>(listProcesses(previous, Role.values()));
+            removed.removeAll(listProcesses(topology, Role.values()));
+            NodeProcess.stopAll(removed, STOP_TIMEOUT);
+            writeTopology(topology);
+            new ClusterStartup(topology, lifetime)
+                    .startNodes(List.of(
+                            listProcesses(topology, Role.BROKER),
+                            listProcesses(topology, Role.COORDINATOR, Role.WORKER)));
+        }
+        return readStatus();
+    }
+
+    public LocalStatus readStatus() throws IOException {
+        ClusterTopology topology = readTopology();
+        List<LocalNode> coordinators = listProcesses(topology, Role.COORDINATOR).stream()
+                .filter(NodeProcess::isRunning)
+                .map(NodeProcess::node)
+                .toList();
+        List<LocalNode> leaders = coordinators.stream()
+                .filter(node -> HealthReport.tryFetch(node.getHttpUrl())
+                        .filter(HealthReport::leader)
+                        .isPresent())
+                .toList();
+        List<LocalStatus.Node> nodes = new ArrayList<>();
+        for (NodeProcess process : listProcesses(topology, Role.values())) {
+            LocalNode node = process.node();
+            Long pid = process.findProcess().map(ProcessHandle::pid).orElse(null);
+            nodes.add(new LocalStatus.Node(node.getId(), node.role(), pid, pid != null, leaders.contains(node)));
+        }
+        LocalNode contact = Stream.of(leaders, coordinators, topology.listNodes(Role.COORDINATOR))
+                .flatMap(List::stream)
+                .findFirst()
+                .orElseThrow();
+        String sqlUrl = "postgresql://bullpen@" + LocalNode.HOST + ":" + contact.getClientPort() + "/bullpen";
+        return new LocalStatus(topology.resolveKafka(), sqlUrl, contact.getHttpUrl(), List.copyOf(nodes));
+    }
+
+    /** Stops all nodes. Only brokers hold data, so only they are given time to shut down. */
+    public void stopNodes() throws IOException, InterruptedException {
+        var _ = readTopology();
+        try (FileChannel lockFile = openLockFile();
+                var _ = lockFile.lock()) {
+            ClusterTopology topology = readTopology();
+            NodeProcess.killAll(listProcesses(topology, Role.COORDINATOR, Role.WORKER));
+            NodeProcess.stopAll(listProcesses(topology, Role.BROKER), STOP_TIMEOUT);
+        }
+    }
+
+    /** Kills all nodes at once, for a cluster whose data will be deleted. A shutdown hook may call it. */
+    public void killNodes() throws IOException, InterruptedException {
+        NodeProcess.killAll(findTopology()
+                .map(topology -> listProcesses(topology, Role.values()))
+                .orElse(List.of()));
+    }
+
+    private void validateChange(ClusterTopology previous, ClusterTopology next) {
+        boolean running = listProcesses(previous, Role.values()).stream().anyMatch(NodeProcess::isRunning);
+        boolean hasBrokerData = listProcesses(previous, Role.BROKER).stream()
+                .anyMatch(broker -> Files.exists(broker.directory().resolve("data")));
+        if (hasBrokerData && previous.brokerCount() != next.brokerCount()) {
+            throw new CommandException(
+                    "the Kafka quorum in %s was created with --brokers %d and cannot change; use another --data-dir"
+                            .formatted(directory, previous.brokerCount()));
+        }
+        if (running
+                && (previous.basePort() != next.basePort()
+                        || !previous.resolveKafka().equals(next.resolveKafka()))) {
+            throw new CommandException(
+                    "--base-port and --kafka cannot change while nodes run; run 'bullpen cluster stop' first");
+        }
+    }
+
+    /** Returns the topology of the latest start, and fails if there was none. */
+    public ClusterTopology readTopology() throws IOException {
+        return findTopology()
+                .orElseThrow(() -> new CommandException(
+                        "there is no cluster in %s; run 'bullpen cluster start', or pass the --data-dir of a cluster"
+                                .formatted(directory)));
+    }
+
+    private void writeTopology(ClusterTopology topology) throws IOException {
+        Path temporaryFile = directory.resolve("cluster.json.new");
+        Files.write(
+                temporaryFile,
+                JSON.writeValueAsBytes(topology),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+        Files.move(temporaryFile, topologyFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private FileChannel openLockFile() throws IOException {
+        return FileChannel.open(directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    private List<NodeProcess> listProcesses(ClusterTopology topology, Role... roles) {
+        return topology.listNodes(roles).stream()
+                .map(node -> new NodeProcess(node, directory.resolve(node.getId())))
+                .toList();
+    }
+}

@@ -1,0 +1,68 @@
+package io.bullpen.cli.node;
+
+import io.bullpen.broker.Broker;
+import io.bullpen.broker.BrokerSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the bundled Kafka broker. */
+@Command(name = "broker", description = "Run an Apache Kafka broker and KRaft controller in the foreground.")
+public final class BrokerCommand implements Callable<Integer> {
+    @Mixin
+    private NodeLifecycle lifecycle = new NodeLifecycle();
+
+    @Option(names = "--data-dir", paramLabel = "DIRECTORY", description = "The directory of the log.")
+    private Path dataDirectory = Path.of(".bullpen", "broker");
+
+    @Option(names = "--id", paramLabel = "N", description = "The Kafka node ID.")
+    private int id = 1;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "The port for clients.")
+    private int port = 9092;
+
+    @Option(names = "--controller-port", paramLabel = "PORT", description = "The port for the quorum.")
+    private int controllerPort = 9093;
+
+    @Option(
+            names = "--quorum",
+            paramLabel = "ID@HOST:PORT",
+            split = ",",
+            description = "The controller address of every broker. Default: this one alone.")
+    private @Nullable List<String> quorum;
+
+    @Option(
+            names = "--sync",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            description = "Sync each write to disk, unless three replicas hold it.")
+    private boolean sync = true;
+
+    @Option(names = "--property", paramLabel = "NAME=VALUE", description = "A Kafka broker setting. May be repeated.")
+    private @Nullable Map<String, String> properties;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        String host = lifecycle.getHost();
+        List<String> voters = Objects.requireNonNullElse(quorum, List.of(id + "@" + host + ":" + controllerPort));
+        BrokerSettings settings = new BrokerSettings(
+                id,
+                dataDirectory,
+                host,
+                port,
+                controllerPort,
+                voters,
+                sync,
+                Objects.requireNonNullElse(properties, Map.of()));
+        lifecycle.prepareProcess(port, controllerPort);
+        Broker broker = Broker.start(settings);
+        return lifecycle.runUntilSignal("broker %d on %s".formatted(id, settings.getAddress()), broker::close);
+    }
+}

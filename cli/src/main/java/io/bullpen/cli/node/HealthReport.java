@@ -1,0 +1,50 @@
+package io.bullpen.cli.node;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The body of a coordinator's {@code /health} response.
+ *
+ * @param workers the IDs of the workers whose heartbeats arrive; empty on a standby
+ */
+public record HealthReport(boolean leader, List<String> workers) {
+    static final String PATH = "/health";
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int TIMEOUT_MILLIS = 2_000;
+
+    static HealthReport of(ClusterControl control) {
+        List<String> workers = control.getStatus().workers().stream()
+                .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
+                .map(ClusterStatus.WorkerStatus::id)
+                .toList();
+        return new HealthReport(control.isLeader(), workers);
+    }
+
+    /** Returns the report of the coordinator at {@code baseUrl}, unless it does not answer. */
+    public static Optional<HealthReport> tryFetch(String baseUrl) {
+        try {
+            URLConnection connection = URI.create(baseUrl + PATH).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(TIMEOUT_MILLIS);
+            connection.setReadTimeout(TIMEOUT_MILLIS);
+            try (InputStream body = connection.getInputStream()) {
+                return Optional.of(JSON.readValue(body, HealthReport.class));
+            }
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    byte[] encodeJson() throws IOException {
+        return JSON.writeValueAsBytes(this);
+    }
+}

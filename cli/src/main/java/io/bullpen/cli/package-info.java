@@ -1,0 +1,2 @@
+/** The commands of {@code bullpen}, and the options that they share. */
+package io.bullpen.cli;

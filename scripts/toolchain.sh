@@ -1,0 +1,70 @@
+# Finds or installs the programs that build and run Bullpen. Other scripts source this file.
+# shellcheck shell=bash
+
+readonly JDK_VERSION=25
+readonly CACHE_DIRECTORY=${XDG_CACHE_HOME:-${HOME:-/var}/.cache}/bullpen
+
+exit_with_error() {
+    echo "bullpen: $1" >&2
+    exit 1
+}
+
+# Installs the conda-forge package $2 as $CACHE_DIRECTORY/$1 unless it is there. $3 is what to install otherwise.
+install_package() {
+    local link=$CACHE_DIRECTORY/$1 package=$2 description=$3 installer prefix
+    [[ ! -d $link ]] || return 0
+    installer=$(command -v micromamba || command -v conda) ||
+        exit_with_error "install $description, or install micromamba so that it can be downloaded"
+    echo "bullpen: installing $package from conda-forge into $link" >&2
+    mkdir -p "$CACHE_DIRECTORY"
+    # An environment cannot be moved, so a link publishes it once it is complete.
+    prefix=$link.$$
+    if ! "$installer" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$package" \
+        >&2 </dev/null; then
+        rm -rf "$prefix"
+        exit_with_error "could not download $package; install $description"
+    fi
+    ln -sfn "$prefix" "$link"
+}
+
+# Prints the home directory of the first JDK that has the required version, or nothing.
+find_jdk() {
+    local compiler home
+    compiler=$(readlink -f "$(command -v javac)" || true)
+    for home in "${JAVA_HOME:-}" "${compiler%/bin/javac}" /usr/lib/jvm/* /usr/java/* /opt/java/* \
+        /Library/Java/JavaVirtualMachines/*/Contents/Home /opt/homebrew/opt/openjdk*/libexec/*/Contents/Home \
+        ~/.sdkman/candidates/java/* ~/.jdks/* "$CACHE_DIRECTORY/jdk-$JDK_VERSION/lib/jvm"; do
+        if [[ -x $home/bin/javac ]] && grep -qs "^JAVA_VERSION=\"${JDK_VERSION}[.\"]" "$home/release"; then
+            echo "$home"
+            return
+        fi
+    done
+}
+
+# Exports JAVA_HOME.
+select_jdk() {
+    JAVA_HOME=$(find_jdk)
+    if [[ -z $JAVA_HOME ]]; then
+        install_package "jdk-$JDK_VERSION" "openjdk=$JDK_VERSION" "JDK $JDK_VERSION (https://adoptium.net)"
+        JAVA_HOME=$CACHE_DIRECTORY/jdk-$JDK_VERSION/lib/jvm
+    fi
+    export JAVA_HOME
+}
+
+# Puts the command $1 on PATH, from the conda-forge package $2 if necessary.
+require_command() {
+    if ! command -v "$1" >/dev/null; then
+        install_package "$2" "$2" "$2"
+        PATH=$PATH:$CACHE_DIRECTORY/$2/bin
+    fi
+}
+
+# Replaces this process by the command-line interface whose jars are in the directory $1.
+run_bullpen() {
+    local library_directory=$1
+    shift
+    # shellcheck disable=SC2086 # BULLPEN_JAVA_OPTIONS is a list of words.
+    exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+        ${BULLPEN_JAVA_OPTIONS:-} -Dbullpen.home="$BULLPEN_HOME" --class-path "$library_directory/*" \
+        io.bullpen.cli.BullpenCommand "$@"
+}

@@ -1,0 +1,106 @@
+package io.bullpen.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryErrorTest {
+    private static final String WINDOWS = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            SELECT i, ^FROM events | 42601 | expected an expression
+            SELECT i a ^c FROM events | 42601 | a comma
+            SELECT i FROM events WHERE^ | 42601 | end of input
+            SELECT (i ^FROM events | 42601 | ")"
+            SELECT i ^# 2 FROM events | 42601 | remove this character
+            SELECT i FROM ^event | 42P01 | SHOW TABLES
+            SELECT i::BIGINT + ^x FROM events | 42703 | events.b, events.i
+            SELECT ^symbol FROM trades t JOIN symbols s ON t.symbol = s.symbol | 42702 | t.symbol, s.symbol
+            SELECT 1 + ^SQRT(s) FROM events | 42804 | CAST
+            SELECT ^ROUND(d, i) FROM events | 42804 | literal
+            SELECT d::^numeric FROM events | 42601 | DECIMAL(18, 4)
+            SELECT ^ABS(i, 1) FROM events | 42883 | pass 1
+            SELECT ^t - t FROM events | 42804 | TIMESTAMPDIFF
+            SELECT i FROM events WHERE ^i | 42804 | BOOLEAN
+            SELECT i FROM events WHERE b AND ^t > 'noon' | 22P02 | 'noon'
+            SELECT ^NOW() FROM events | 42883 | event-time column
+            SELECT ^SUM(i) FROM events | 0A000 | TUMBLE
+            SELECT s FROM events ^GROUP BY s | 0A000 | TUMBLE
+            SELECT ^i FROM WINDOWS GROUP BY window_end | 42803 | add it to GROUP BY
+            SELECT SUM(^MAX(i)) FROM WINDOWS GROUP BY window_end | 42803 | subquery
+            SELECT ^window_end FROM WINDOWS | 0A000 | GROUP BY
+            ^SELECT i FROM WINDOWS | 0A000 | GROUP BY
+            SELECT 1 FROM TUMBLE(TABLE events, DESCRIPTOR(^i), INTERVAL '1' DAY) | 0A000 | use "t"
+            SELECT 1 FROM HOP(TABLE events, DESCRIPTOR(t), INTERVAL '2' DAY, ^INTERVAL '1' DAY) | 22023 | multiple
+            SELECT i FROM events WHERE ^SUM(i) OVER (ORDER BY t) > 0 | 42803 | QUALIFY
+            SELECT SUM(i) OVER (ORDER BY ^l) FROM events | 0A000 | use "t"
+            SELECT SUM(i) OVER (ORDER BY t ROWS BETWEEN 1 PRECEDING AND ^1 FOLLOWING) FROM events | 0A000 | CURRENT ROW
+            SELECT SUM(i) OVER (ORDER BY t ROWS ^1000001 PRECEDING) FROM events | 54000 | 1000000
+            SELECT ^SUM(i) OVER w FROM events WINDOW w AS (w) | 42704 | WINDOW w AS
+            SELECT 1 FROM events JOIN ^trades ON s = symbol | 0A000 | reference table
+            SELECT 1 FROM events JOIN symbols ON ^s = sector | 0A000 | symbol VARCHAR
+            SELECT i FROM events WHERE s IN (^SELECT symbol FROM symbols) | 0A000 | JOIN
+            SELECT i FROM events LIMIT ^5 | 0A000 | ROW_NUMBER
+            ^SELECT * FROM symbols | 0A000 | stream
+            """)
+    void reportsErrorWithCodePositionAndCorrection(String markedSql, String code, String correction) {
+        TestQueries.assertError(markedSql.replace("WINDOWS", WINDOWS), code, correction, TestQueries::translateQuery);
+    }
+
+    @Test
+    void reportsPositionWithinScript() {
+        TestQueries.assertError(
+                "SHOW TABLES;\r\nCREATE QUERY q AS SELECT 'a\r\n\nb', /* c */\n\t^x FROM events",
+                "42703",
+                "\"x\"",
+                script -> QueryTranslator.translateQuery(
+                        ((Statement.CreateQuery) TestQueries.parseScript(script).getLast()).query(),
+                        TestQueries.TABLES));
+    }
+
+    @Test
+    void refusesQueriesBeyondLimits() {
+        List<String> queries = List.of(
+                "SELECT '" + "x".repeat(1 << 20) + "' FROM events",
+                "SELECT " + "(".repeat(101) + "i" + ")".repeat(101) + " FROM events",
+                "SELECT i" + " + i".repeat(300) + " FROM events",
+                "SELECT i" + " + i".repeat(100_000) + " FROM events",
+                "SELECT " + "NOT ".repeat(9_000) + "b FROM events",
+                "SELECT i" + "::INT".repeat(3_000) + " FROM events",
+                "SELECT " + "NULLIF(".repeat(60) + "i" + ", 0)".repeat(60) + " FROM events",
+                "SELECT " + "CASE ".repeat(60) + "i" + " WHEN 1 THEN 2 WHEN 2 THEN 3 END".repeat(60) + " FROM events",
+                "SELECT i + i AS i FROM (".repeat(60) + "SELECT i FROM events" + ")".repeat(60),
+                "SELECT i FROM events" + " JOIN pairs USING (i, s)".repeat(300));
+        for (String query : queries) {
+            assertThatThrownBy(() -> TestQueries.translateQuery(query))
+                    .isInstanceOfSatisfying(
+                            QueryException.class,
+                            error -> assertThat(error.getState())
+                                    .as(error.getMessage())
+                                    .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+        }
+    }
+
+    @Test
+    void acceptsLongLists() {
+        String values = IntStream.range(0, 50_000).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+
+        LogicalPlan plan = TestQueries.translateQuery(
+                "SELECT i IN (" + values + "), b" + " OR i = 1".repeat(1_000) + " FROM events");
+
+        assertThat(plan.root().columns())
+                .extracting(column -> ((Call) column.expression()).arguments().size())
+                .containsExactly(50_001, 1_001);
+    }
+}
