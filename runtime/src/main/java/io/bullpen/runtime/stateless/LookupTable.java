@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a reference table as columns, with an index of its primary key. The joins of a task share it. */
 public final class LookupTable {
+    private final ReferenceRows rows;
     private final Vector[] columns;
     private final RowIndex index;
 
     public LookupTable(ReferenceTable table, ReferenceRows rows) {
+        this.rows = rows;
         Collection<List<@Nullable Object>> values = rows.rowsByPrimaryKey().values();
         columns = new Vector[table.columns().size()];
         for (int i = 0; i < columns.length; i++) {
@@ -27,6 +29,10 @@ public final class LookupTable {
         }
         index = new RowIndex(
                 table.primaryKeyIndexes().stream().map(i -> columns[i]).toArray(Vector[]::new), values.size());
+    }
+
+    public boolean hasRows(ReferenceRows version) {
+        return rows.equals(version);
     }
 
     Vector getColumn(int columnIndex) {

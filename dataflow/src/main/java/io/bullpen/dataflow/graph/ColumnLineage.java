@@ -1,0 +1,46 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.physical.PhysicalOperator;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * What is known of the columns on the path from the scan to a node.
+ *
+ * @param computedColumns the results of frames and windows, which are the only columns that may hold an error
+ * @param partitionColumns the table's {@code 'partitioned-by'} column, under each name that it has as a group key
+ */
+record ColumnLineage(Set<ColumnReference> computedColumns, Set<Expression> partitionColumns) {
+    boolean canFail(Expression expression) {
+        return Expressions.canFail(expression, computedColumns);
+    }
+
+    ColumnLineage deriveAfter(PhysicalOperator operator) {
+        Set<ColumnReference> computed = new HashSet<>();
+        Set<Expression> renamed = new HashSet<>();
+        switch (operator) {
+            case PhysicalOperator.Over over ->
+                over.calls()
+                        .forEach(started ->
+                                computed.add(started.call().aggregate().toReference()));
+            case PhysicalOperator.WindowMerge merge -> {
+                Collections.addAll(computed, merge.windowStart(), merge.windowEnd());
+                merge.calls().forEach(call -> computed.add(call.toReference()));
+            }
+            case PhysicalOperator.PaneAggregate pane ->
+                pane.keys().stream()
+                        .filter(key -> partitionColumns.contains(key.expression()))
+                        .forEach(key -> renamed.add(key.toReference()));
+            default -> {
+                return this;
+            }
+        }
+        computed.addAll(computedColumns);
+        renamed.addAll(partitionColumns);
+        return new ColumnLineage(computed, renamed);
+    }
+}

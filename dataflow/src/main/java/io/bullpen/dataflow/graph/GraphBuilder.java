@@ -1,0 +1,166 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.exchange.ExchangeOperator;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.stateless.ErrorFreeSelector;
+import io.bullpen.runtime.stateless.FilterOperator;
+import io.bullpen.runtime.stateless.LookupJoinOperator;
+import io.bullpen.runtime.stateless.LookupTable;
+import io.bullpen.runtime.stateless.RowNumberOperator;
+import io.bullpen.runtime.window.PaneAggregateOperator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the operator of each plan node. All tasks bind columns in plan order, so they agree on every exchange. */
+final class GraphBuilder {
+    private final PhysicalPlan plan;
+    private final Map<String, ReferenceRows> referenceRows;
+    private final int taskIndex;
+    private final int taskCount;
+    private final @Nullable GraphParts previous;
+    private final SourceScan scan;
+    private final List<Stage> stages = new ArrayList<>();
+    private final List<OutputBuffers> outputs = new ArrayList<>();
+    private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
+    private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
+    private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
+
+    private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
+
+    /** Prepares a graph that takes over the state of {@code previous}, which must not be used afterwards. */
+    GraphBuilder(
+            PhysicalPlan plan,
+            Map<String, ReferenceRows> referenceRows,
+            int taskIndex,
+            int taskCount,
+            @Nullable GraphParts previous) {
+        this.plan = plan;
+        this.referenceRows = referenceRows;
+        this.taskIndex = taskIndex;
+        this.taskCount = taskCount;
+        this.previous = previous;
+        scan = new SourceScan(((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table());
+    }
+
+    GraphParts buildGraph() {
+        plan.nodes().reversed().forEach(this::collectErrorOutputs);
+        stages.add(new Stage(taskCount));
+        outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());
+        plan.nodes().stream().skip(1).forEach(this::addNode);
+        statefulNodes.values().forEach(StatefulNode::migrateState);
+        return new GraphParts(taskIndex, taskCount, scan, stages, outputs, statefulNodes, lookupTables);
+    }
+
+    private void collectErrorOutputs(PhysicalNode node) {
+        List<ErrorOutput> errorOutputs = getErrorOutputs(node.id());
+        if (node.operator() instanceof PhysicalOperator.Output output) {
+            StandingQuery query = output.query();
+            errorOutputs.add(new ErrorOutput(query, addBuffers(query, StandingQuery.ERROR_OUTPUT, 1)));
+        }
+        if (node.inputId() != null) {
+            getErrorOutputs(node.inputId()).addAll(errorOutputs);
+        }
+    }
+
+    private List<ErrorOutput> getErrorOutputs(String nodeId) {
+        return downstreamErrorsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+    }
+
+    private void addNode(PhysicalNode node) {
+        NodeOutput input = Objects.requireNonNull(outputsByNodeId.get(node.inputId()));
+        if (node.operator() instanceof PhysicalOperator.Output result) {
+            OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
+            input.getScope()
+                    .addConsumer(
+                            new ResultOutput(result, input, bindErrorListener(node, input, result.columns()), buffers));
+            return;
+        }
+        NodeOutput output = input.deriveOutput(node.operator());
+        if (output.getStageIndex() == stages.size()) {
+            stages.add(new Stage(taskCount));
+        }
+        Operator operator = createOperator(node, input, output.getScope());
+        input.getScope().addConsumer(operator);
+        stages.get(input.getStageIndex()).addOperator(operator);
+        output.setSource(expression -> operator instanceof FilterOperator filter
+                ? filter.bindSelected(expression)
+                : operator.bindOutput((ColumnReference) expression));
+        outputsByNodeId.put(node.id(), output);
+    }
+
+    private Operator createOperator(PhysicalNode node, NodeOutput input, BatchConsumer downstream) {
+        ExpressionScope scope = input.getScope();
+        return switch (node.operator()) {
+            case PhysicalOperator.Filter(Expression predicate) -> {
+                RowErrorListener listener = bindErrorListener(node, input, List.of(predicate));
+                yield new FilterOperator(scope, scope.bindPredicate(predicate, listener), downstream);
+            }
+            case PhysicalOperator.ErrorFilter(List<Expression> checked) -> {
+                RowErrorListener listener = bindErrorListener(node, input, checked);
+                yield new FilterOperator(scope, new ErrorFreeSelector(checked, scope, listener), downstream);
+            }
+            case PhysicalOperator.LookupJoin join ->
+                new LookupJoinOperator(
+                        join, lookupTables.computeIfAbsent(join.table(), this::loadTable), scope, downstream);
+            case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
+            case PhysicalOperator.PaneAggregate pane -> new PaneAggregateOperator(pane, scope, downstream);
+            case PhysicalOperator.Exchange exchange -> {
+                ExchangeOperator operator = new ExchangeOperator(exchange, scope, downstream, taskIndex, taskCount);
+                stages.get(input.getStageIndex()).getExchanges().addExchange(operator);
+                yield operator;
+            }
+            case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
+            case PhysicalOperator.Scan _, PhysicalOperator.Output _ ->
+                throw new IllegalArgumentException("node " + node.id() + " cannot be an inner node of a plan");
+        };
+    }
+
+    private Operator addStatefulNode(PhysicalNode node, NodeOutput input, BatchConsumer downstream) {
+        StatefulNode predecessor =
+                previous == null ? null : previous.statefulNodes().get(node.id());
+        StatefulNode stateful = predecessor != null && predecessor.tryReattach(node.operator(), input, downstream)
+                ? predecessor
+                : new StatefulNode(node, input, downstream, predecessor);
+        statefulNodes.put(node.id(), stateful);
+        stages.get(input.getStageIndex()).getStatefulNodes().add(stateful);
+        return stateful.getOperator();
+    }
+
+    private LookupTable loadTable(ReferenceTable table) {
+        ReferenceRows rows =
+                Objects.requireNonNull(referenceRows.get(table.name()), "referenceRows has no table " + table.name());
+        LookupTable loaded = previous == null ? null : previous.lookupTables().get(table);
+        return loaded != null && loaded.hasRows(rows) ? loaded : new LookupTable(table, rows);
+    }
+
+    private RowErrorListener bindErrorListener(PhysicalNode node, NodeOutput input, List<Expression> checked) {
+        // Binding a row's position adds it to the exchanges upstream, so it is done only where an error can occur.
+        return checked.stream().anyMatch(input.getLineage()::canFail)
+                ? ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()))
+                : (_, error) -> {
+                    throw new IllegalStateException(
+                            "node %s yielded %s, expected no error".formatted(node.id(), error));
+                };
+    }
+
+    private OutputBuffers addBuffers(StandingQuery query, int firstOutput, int outputCount) {
+        outputs.add(new OutputBuffers(query.id(), firstOutput, outputCount));
+        return outputs.getLast();
+    }
+}

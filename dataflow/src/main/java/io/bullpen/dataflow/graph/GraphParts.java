@@ -1,0 +1,21 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.runtime.stateless.LookupTable;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The wired operators of one task under one plan.
+ *
+ * @param statefulNodes by node ID; the next plan takes over their state
+ * @param lookupTables the joined tables, which the next plan reuses if their rows are unchanged
+ */
+record GraphParts(
+        int taskIndex,
+        int taskCount,
+        SourceScan scan,
+        List<Stage> stages,
+        List<OutputBuffers> outputs,
+        Map<String, StatefulNode> statefulNodes,
+        Map<ReferenceTable, LookupTable> lookupTables) {}

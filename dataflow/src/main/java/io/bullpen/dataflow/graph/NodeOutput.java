@@ -1,0 +1,82 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.Column;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.expression.ExpressionScope;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a plan node produces, as its consumers see them. It precedes the operator, which pushes batches to it. */
+final class NodeOutput {
+    private final ColumnReference eventTimeColumn;
+    private final int stageIndex;
+    private final ColumnLineage lineage;
+    private final ExpressionScope scope;
+    private @Nullable InputBinder source;
+
+    private NodeOutput(
+            ColumnReference eventTimeColumn, int stageIndex, ColumnLineage lineage, List<Expression> precomputed) {
+        this.eventTimeColumn = eventTimeColumn;
+        this.stageIndex = stageIndex;
+        this.lineage = lineage;
+        scope = new ExpressionScope(this::bindSource, precomputed);
+    }
+
+    static NodeOutput ofScan(StreamTable table) {
+        SourcePartitioning partitioning = table.partitioning();
+        Set<Expression> partitionColumns =
+                partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
+        return new NodeOutput(
+                toReference(table, table.timeColumnIndex()),
+                0,
+                new ColumnLineage(Set.of(), partitionColumns),
+                List.of());
+    }
+
+    /** Returns the output of an {@code operator} that consumes these rows. */
+    NodeOutput deriveOutput(PhysicalOperator operator) {
+        return new NodeOutput(
+                eventTimeColumn,
+                operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
+                lineage.deriveAfter(operator),
+                operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of());
+    }
+
+    /** Sets what resolves the node's columns, before any consumer binds one. */
+    void setSource(InputBinder source) {
+        this.source = source;
+    }
+
+    ExpressionScope getScope() {
+        return scope;
+    }
+
+    /** Returns the stage in which the consumers run. */
+    int getStageIndex() {
+        return stageIndex;
+    }
+
+    ColumnLineage getLineage() {
+        return lineage;
+    }
+
+    /** Wherever the event-time column exists it equals TIME, so its words are gathered and exchanged only once. */
+    private ColumnReader bindSource(Expression expression) {
+        return expression.equals(eventTimeColumn)
+                ? scope.bind(PhysicalOperator.TIME)
+                : Objects.requireNonNull(source).bind(expression);
+    }
+
+    private static ColumnReference toReference(StreamTable table, int columnIndex) {
+        Column column = table.columns().get(columnIndex);
+        return new ColumnReference(column.name(), column.type());
+    }
+}

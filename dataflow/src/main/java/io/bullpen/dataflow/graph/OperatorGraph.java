@@ -1,0 +1,78 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.runtime.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The {@link TaskGraph} that runs the engine's operators. */
+public final class OperatorGraph implements TaskGraph {
+    private final GraphParts parts;
+
+    private OperatorGraph(GraphParts parts) {
+        this.parts = parts;
+    }
+
+    /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
+    public static TaskGraph create(
+            PhysicalPlan plan, Map<String, ReferenceRows> referenceRows, int taskIndex, int taskCount) {
+        return new OperatorGraph(new GraphBuilder(plan, referenceRows, taskIndex, taskCount, null).buildGraph());
+    }
+
+    @Override
+    public int getStageCount() {
+        return parts.stages().size();
+    }
+
+    @Override
+    public StageOutput runSourceStage(Step step, SourceRows rows) {
+        parts.scan().emitRows(rows);
+        return finishStage(0, step);
+    }
+
+    @Override
+    public StageOutput runStage(int stage, Step step, List<ByteSlice> messages) {
+        parts.stages().get(stage - 1).getExchanges().receiveMessages(messages);
+        return finishStage(stage, step);
+    }
+
+    @Override
+    public ByteSlice writeState(int stage, int chainLength) {
+        return StateFiles.writeSection(parts.stages().get(stage).getStatefulNodes(), chainLength);
+    }
+
+    @Override
+    public void restoreState(List<ByteSlice> stateFiles) {
+        StateFiles.readChains(stateFiles).forEach((nodeId, chain) -> {
+            StatefulNode node = parts.statefulNodes().get(nodeId);
+            if (node != null) {
+                node.restoreState(chain, parts.taskIndex(), parts.taskCount());
+            }
+        });
+    }
+
+    @Override
+    public TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows) {
+        return new OperatorGraph(
+                new GraphBuilder(plan, referenceRows, parts.taskIndex(), parts.taskCount(), parts).buildGraph());
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return parts.statefulNodes().values().stream()
+                .mapToLong(StatefulNode::getRetainedBytes)
+                .sum();
+    }
+
+    private StageOutput finishStage(int stageIndex, Step step) {
+        Stage stage = parts.stages().get(stageIndex);
+        stage.finishStep(step);
+        List<OutputChunk> chunks = new ArrayList<>();
+        // A query's errors may arise in any stage.
+        parts.outputs().forEach(output -> output.drainChunks(chunks));
+        return new StageOutput(stage.getExchanges().writeMessages(), chunks);
+    }
+}

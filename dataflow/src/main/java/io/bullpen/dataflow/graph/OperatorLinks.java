@@ -1,0 +1,61 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** The input and the downstream of a stateful operator. They can be replaced, so the operator can outlive its plan. */
+final class OperatorLinks implements InputBinder, BatchConsumer {
+    private final Map<Expression, Link> links = new LinkedHashMap<>();
+    private NodeOutput input;
+    private BatchConsumer downstream;
+
+    OperatorLinks(NodeOutput input, BatchConsumer downstream) {
+        this.input = input;
+        this.downstream = downstream;
+    }
+
+    @Override
+    public ColumnReader bind(Expression expression) {
+        return links.computeIfAbsent(expression, _ -> new Link(input.getScope().bind(expression)));
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        downstream.acceptBatch(rowCount);
+    }
+
+    /** Returns false, and changes nothing, if the operator has bound a column that {@code newInput} no longer has. */
+    boolean tryReattach(NodeOutput newInput, BatchConsumer newDownstream) {
+        Set<ColumnReference> required = new HashSet<>(Expressions.collectColumns(links.keySet()));
+        required.retainAll(input.getLineage().computedColumns());
+        if (!newInput.getLineage().computedColumns().containsAll(required)) {
+            return false;
+        }
+        input = newInput;
+        downstream = newDownstream;
+        links.forEach((expression, link) -> link.reader = newInput.getScope().bind(expression));
+        return true;
+    }
+
+    private static final class Link implements ColumnReader {
+        private ColumnReader reader;
+
+        Link(ColumnReader reader) {
+            this.reader = reader;
+        }
+
+        @Override
+        public Vector read() {
+            return reader.read();
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Vector;
+import io.bullpen.exchange.Router;
+import io.bullpen.formats.RowEncoder;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.stateless.ErrorFreeSelector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
+
+/** Runs {@link PhysicalOperator.Output}: encodes each result row without an error into the buffer of its partition. */
+final class ResultOutput implements BatchConsumer {
+    private static final int[] ALL_ROWS =
+            IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
+
+    private final int partitionCount;
+    private final BoundColumns keys;
+    private final BoundColumns columns;
+    private final RowSelector errorFreeRows;
+    private final BoundColumns routingKeys;
+    private final Router router;
+    private final RowEncoder encoder;
+    private final OutputBuffers buffers;
+    private int[] partitions = {};
+
+    ResultOutput(
+            PhysicalOperator.Output plan, NodeOutput input, RowErrorListener errorListener, OutputBuffers buffers) {
+        this.buffers = buffers;
+        StandingQuery query = plan.query();
+        partitionCount = query.partitionCount();
+        keys = new BoundColumns(plan.keys(), input.getScope());
+        columns = new BoundColumns(plan.columns(), input.getScope());
+        errorFreeRows = new ErrorFreeSelector(plan.columns(), input.getScope(), errorListener);
+        Routing routing = chooseRouting(plan, input.getLineage());
+        routingKeys = new BoundColumns(routing.keys(), input.getScope());
+        router = new Router(routing);
+        encoder = RowEncoder.create(
+                query.format(),
+                query.plan().columns(),
+                plan.keys().stream().map(Expression::type).toList());
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        RowSelector.Selection selection = errorFreeRows.selectRows(rowCount);
+        int count = selection.count();
+        int[] rows = count == rowCount ? ALL_ROWS : selection.rows();
+        ByteWriter[] writers = buffers.openWriters();
+        if (partitionCount == 1) {
+            buffers.addRowCount(0, count);
+            encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, writers[0]);
+            return;
+        }
+        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
+        partitions = IntArrays.grow(partitions, rowCount, 0);
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            partitions[row] = KeyGroups.getOwner(keyGroups[row], partitionCount);
+            buffers.addRowCount(partitions[row], 1);
+        }
+        encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
+    }
+
+    /**
+     * A result key that contains the {@code 'partitioned-by'} column follows its source partition, so that the task
+     * that computes a row also writes it. The choice depends on the query alone: a key keeps its partition in every plan.
+     */
+    private static Routing chooseRouting(PhysicalOperator.Output plan, ColumnLineage lineage) {
+        SourcePartitioning partitioning = plan.query().plan().findStream().partitioning();
+        for (Expression key : plan.keys()) {
+            if (partitioning != null && lineage.partitionColumns().contains(key)) {
+                return new Routing.BySourcePartition(key, partitioning);
+            }
+        }
+        return new Routing.ByHash(plan.keys());
+    }
+}
