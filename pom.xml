@@ -28,6 +28,7 @@
     <module>generator</module>
     <module>benchmark</module>
     <module>cli</module>
+    <module>faults</module>
   </modules>
 
   <properties>

@@ -1,6 +1,7 @@
 package io.bullpen.simulation;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
@@ -70,6 +71,20 @@ public final class SimulatedLog {
             Map<String, ByteSlice> headers) {
         getPartition(partition)
                 .appendEntry(new SimulatedPartition.Entry(simulator.getEpochMillis(), key, value, headers));
+    }
+
+    /** Returns the offsets of each partition, or none if the topic does not exist. It takes no simulated time. */
+    public List<OffsetRange> listOffsets(String topic) {
+        return topics.containsKey(topic)
+                ? getPartitions(topic).stream()
+                        .map(SimulatedPartition::getOffsets)
+                        .toList()
+                : List.of();
+    }
+
+    /** Returns all committed records from {@code offset}. It takes no simulated time. */
+    public FetchedRecords readCommitted(LogPartition partition, long offset) {
+        return getPartition(partition).readRecords(offset, Integer.MAX_VALUE);
     }
 
     boolean drawFailure() {
@@ -145,8 +160,8 @@ public final class SimulatedLog {
         private void endTransaction(boolean committed) {
             long endedId = transactionId;
             for (SimulatedPartition partition : openPartitions) {
-                simulator.scheduleAt(
-                        simulator.drawTimeMicros(maxMarkerDelayMillis),
+                simulator.schedule(
+                        simulator.getRandom().nextInt(maxMarkerDelayMillis),
                         () -> partition.appendMarker(endedId, committed));
             }
             openPartitions.clear();

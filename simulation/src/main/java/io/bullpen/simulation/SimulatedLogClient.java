@@ -72,7 +72,8 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public CompletableFuture<LogWriter> openWriter(String transactionalId) {
-        return sendRequest(() -> new Writer(log.replaceProducer(transactionalId)));
+        return process.awaitRequestDelay(transactionalId)
+                .thenCompose(_ -> sendRequest(() -> new Writer(log.replaceProducer(transactionalId))));
     }
 
     @Override
@@ -118,8 +119,11 @@ final class SimulatedLogClient implements LogService {
         public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
             CompletableFuture<Void> available = new CompletableFuture<>();
             pollUntilAvailable(requests, simulator.getElapsedMillis() + maxWaitMillis, available);
-            return available.thenCompose(_ ->
-                    sendRequest(() -> requests.stream().map(this::readRecords).toList()));
+            return available
+                    .thenCompose(_ -> process.awaitRequestDelay(
+                            requests.getFirst().partition().topic()))
+                    .thenCompose(_ -> sendRequest(
+                            () -> requests.stream().map(this::readRecords).toList()));
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.bullpen.simulation;
 import io.bullpen.environment.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A process whose threads all stop while it is paused, and for good when it is killed. */
 public final class SimulatedProcess {
@@ -12,6 +13,8 @@ public final class SimulatedProcess {
     private final List<Runnable> suspendedActions = new ArrayList<>();
     private boolean alive = true;
     private int pauseCount;
+    private String delayedPrefix = "";
+    private long delayedUntilMillis;
     private long disconnectedUntilMillis;
 
     public SimulatedProcess(Simulator simulator) {
@@ -43,6 +46,20 @@ public final class SimulatedProcess {
     /** Makes this process's requests to the log fail for a time. */
     public void disconnectLog(long durationMillis) {
         disconnectedUntilMillis = Math.max(disconnectedUntilMillis, simulator.getElapsedMillis() + durationMillis);
+    }
+
+    /** Delays the fetches of topics, and the opening of transactional IDs, whose names start with {@code prefix}. */
+    public void delayRequests(String prefix, long durationMillis) {
+        delayedPrefix = prefix;
+        delayedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Completes when a request for the topic or transactional ID {@code name} may leave. */
+    CompletableFuture<Void> awaitRequestDelay(String name) {
+        CompletableFuture<Void> elapsed = new CompletableFuture<>();
+        long delayMillis = name.startsWith(delayedPrefix) ? delayedUntilMillis - simulator.getElapsedMillis() : 0;
+        simulator.schedule(Math.max(0, delayMillis), () -> elapsed.complete(null));
+        return elapsed;
     }
 
     boolean reachesLog() {

@@ -1,0 +1,163 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator node. As a standby it follows the catalog and watches the lease topic, and it takes over when that
+ * topic stops growing. Safety does not depend on this timing: the log fences every leader but the last.
+ */
+public final class Coordinator implements ClusterControl, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+    private static final int LEASE_POLL_MILLIS = 500;
+    private static final int LEASE_TIMEOUT_POLLS = 8;
+
+    private final LeaderEntry identity;
+    private final NodeEnvironment environment;
+    private final Scope scope;
+    private final CatalogLog catalogLog;
+    private volatile @Nullable Leader leader;
+    private @Nullable Scope term;
+    private long leaseOffset;
+    private int unchangedPollCount;
+
+    /** {@code sqlAddress} is the {@code host:port} to which standbys forward SQL clients while this node leads. */
+    public Coordinator(String id, String sqlAddress, NodeEnvironment environment) {
+        identity = new LeaderEntry(id, environment.transport().getAddress(), sqlAddress);
+        this.environment = environment;
+        scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
+        catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, _ -> {});
+    }
+
+    public void start() {
+        environment.startTransport(message -> scope.execute(() -> onMessage(message)), _ -> {});
+        scope.execute(() -> {
+            scope.addCloseAction(() -> Optional.ofNullable(term).ifPresent(Scope::close));
+            createTopics();
+        });
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return catalogLog.getCatalog();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    @Override
+    public ClusterStatus getStatus() {
+        Leader current = leader;
+        return current == null ? new ClusterStatus(List.of()) : current.getStatus();
+    }
+
+    @Override
+    public CompletableFuture<Catalog> updateCatalog(Hold hold, Update update) {
+        return callLeader(current -> current.updateCatalog(hold, update));
+    }
+
+    @Override
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+        return callLeader(current -> current.removeDataflow(dataflowId));
+    }
+
+    @Override
+    public void close() {
+        scope.execute(scope::close);
+    }
+
+    private CompletableFuture<Catalog> callLeader(Function<Leader, CompletableFuture<Catalog>> call) {
+        Supplier<Leader> requireLeader = () -> Optional.ofNullable(leader)
+                .orElseThrow(() -> new QueryException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "coordinator " + identity.nodeId() + " is not the leader; reconnect and try again"));
+        return CompletableFuture.completedFuture(call).thenComposeAsync(_ -> call.apply(requireLeader.get()), scope);
+    }
+
+    private void onMessage(NodeMessage message) {
+        Leader current = leader;
+        if (current != null) {
+            current.onMessage(message);
+        }
+    }
+
+    private void createTopics() {
+        scope.whenDone(
+                SystemTopics.createClusterTopics(environment.log(), environment.namespace()),
+                _ -> {
+                    catalogLog.start();
+                    pollLease();
+                },
+                failure -> retryLater(failure, this::createTopics));
+    }
+
+    private void pollLease() {
+        String leaseTopic = environment.namespace().getLeasePartition().topic();
+        scope.whenDone(
+                environment.log().listOffsets(leaseTopic),
+                offsets -> {
+                    long offset = offsets.getFirst().end();
+                    unchangedPollCount = offset == leaseOffset ? unchangedPollCount + 1 : 0;
+                    leaseOffset = offset;
+                    LeaderEntry recorded = getCatalog().leader();
+                    boolean vacant = recorded == null ? offset == 0 : recorded.equals(identity);
+                    if (vacant || unchangedPollCount >= LEASE_TIMEOUT_POLLS) {
+                        startTerm();
+                    } else {
+                        scope.schedule(LEASE_POLL_MILLIS, this::pollLease);
+                    }
+                },
+                failure -> retryLater(failure, this::pollLease));
+    }
+
+    private void startTerm() {
+        Scope newTerm = new Scope(environment.scheduler(), failure -> retryLater(failure, this::pollLease));
+        term = newTerm;
+        newTerm.addCloseAction(() -> leader = null);
+        CompletableFuture<LogWriter> opened =
+                environment.log().openWriter(environment.namespace().getCatalogWriterId());
+        newTerm.whenDone(newTerm.adoptResource(opened, LogWriter::close), logWriter -> {
+            CatalogWriter writer = new CatalogWriter(newTerm, catalogLog, logWriter, environment.namespace());
+            writer.renewLease();
+            newTerm.whenDone(
+                    catalogLog.readToEnd().thenComposeAsync(_ -> writer.appendChanges(List.of(identity)), newTerm),
+                    catalog -> {
+                        LOGGER.info(
+                                "Coordinator {} leads from catalog version {}", identity.nodeId(), catalog.version());
+                        Leader elected = new Leader(environment, newTerm, writer);
+                        elected.start();
+                        leader = elected;
+                        new TopicMonitor(this, environment.log(), newTerm).start();
+                        new QueryCollector(this, newTerm).start();
+                    });
+        });
+    }
+
+    private void retryLater(Throwable failure, Runnable action) {
+        if (!(failure instanceof LogException cause) || cause.getReason() == LogException.Reason.REFUSED) {
+            scope.fail(failure);
+            return;
+        }
+        LOGGER.warn("Coordinator {} is a standby: {}", identity.nodeId(), failure.getMessage());
+        unchangedPollCount = 0;
+        scope.schedule(LEASE_POLL_MILLIS, action);
+    }
+}

@@ -1,0 +1,105 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.task.TaskId;
+import io.bullpen.environment.Scope;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds dataflows at one catalog version. The next catalog transaction ends the hold, whoever writes it, so there is
+ * no message that withdraws one, and a fenced leader's hold has no effect.
+ */
+final class HoldProtocol {
+    private static final int RESEND_MILLIS = 100;
+    private static final int MAX_SEND_COUNT = 10;
+
+    private final NodeEnvironment environment;
+    private final Scope term;
+    private final long catalogVersion;
+    private final boolean includeReaders;
+    private final Map<TaskId, String> awaitedAddresses = new LinkedHashMap<>();
+    private final CompletableFuture<OptionalLong> result = new CompletableFuture<>();
+    private long earliestCutNanos = Long.MIN_VALUE;
+
+    /** Requires {@link #canHold}. */
+    HoldProtocol(NodeEnvironment environment, Scope term, Catalog catalog, ClusterControl.Hold hold) {
+        this.environment = environment;
+        this.term = term;
+        catalogVersion = catalog.version();
+        includeReaders = hold instanceof ClusterControl.Hold.Readers;
+        listGenerations(catalog, hold).forEach((dataflowId, generation) -> {
+            // During a replay the sequencer is behind output that is already committed.
+            earliestCutNanos = Math.max(earliestCutNanos, generation.recovery().computeEarliestCutNanos());
+            int heldCount = includeReaders
+                    ? generation.tasks().size()
+                    : Math.min(1, generation.tasks().size());
+            for (int index = 0; index < heldCount; index++) {
+                awaitedAddresses.put(
+                        new TaskId(dataflowId, generation.number(), index),
+                        generation.tasks().get(index).address());
+            }
+        });
+    }
+
+    /** Returns false while a selected dataflow is between generations, when its committed positions are unknown. */
+    static boolean canHold(Catalog catalog, ClusterControl.Hold hold) {
+        return listGenerations(catalog, hold).values().stream().allMatch(Generation::active);
+    }
+
+    /** Returns the earliest time for a cut, or nothing if a task does not answer in time. */
+    CompletableFuture<OptionalLong> requestHold() {
+        sendRequests(1);
+        return result;
+    }
+
+    void onReply(NodeMessage.HoldReply reply) {
+        if (reply.catalogVersion() == catalogVersion && awaitedAddresses.remove(reply.task()) != null) {
+            earliestCutNanos = Math.max(earliestCutNanos, reply.earliestCutNanos());
+            completeIfHeld();
+        }
+    }
+
+    private void sendRequests(int sendCount) {
+        completeIfHeld();
+        if (sendCount > MAX_SEND_COUNT) {
+            result.complete(OptionalLong.empty());
+        }
+        if (result.isDone()) {
+            return;
+        }
+        String replyAddress = environment.transport().getAddress();
+        awaitedAddresses.forEach((task, address) -> environment.sendMessage(
+                address, new NodeMessage.HoldRequest(task, catalogVersion, includeReaders, replyAddress)));
+        term.schedule(RESEND_MILLIS, () -> sendRequests(sendCount + 1));
+    }
+
+    private void completeIfHeld() {
+        if (awaitedAddresses.isEmpty()) {
+            result.complete(OptionalLong.of(earliestCutNanos));
+        }
+    }
+
+    private static SortedMap<Integer, Generation> listGenerations(Catalog catalog, ClusterControl.Hold hold) {
+        SortedMap<Integer, Generation> generations = new TreeMap<>();
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            boolean selected = switch (hold) {
+                case ClusterControl.Hold.Nothing _ -> false;
+                case ClusterControl.Hold.Steps steps -> steps.selector().test(dataflow);
+                case ClusterControl.Hold.Readers readers -> readers.table().equals(dataflow.table());
+            };
+            if (selected && dataflow.generation() != null) {
+                generations.put(dataflow.id(), dataflow.generation());
+            }
+        }
+        return generations;
+    }
+}

@@ -1,0 +1,157 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Scope;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership. It performs one operation on the catalog at a time, and a reassignment goes before a waiting
+ * statement, because the statement may need the reassigned dataflow to answer a hold.
+ */
+final class Leader {
+    private static final int TICK_MILLIS = 50;
+    private static final int LEASE_RENEWAL_MILLIS = 1000;
+    private static final int OPERATION_TIMEOUT_MILLIS = 60_000;
+
+    private final NodeEnvironment environment;
+    private final Scope term;
+    private final CatalogWriter writer;
+    private final Membership membership;
+    private final GenerationManager generations;
+    private final Deque<Operation> operations = new ArrayDeque<>();
+    private @Nullable HoldProtocol currentHold;
+    private boolean busy;
+    private long lastTickMillis;
+    private volatile ClusterStatus status = new ClusterStatus(List.of());
+
+    /** A request that runs {@code action}, with the earliest cut, once {@code hold} is in effect. */
+    private record Operation(
+            ClusterControl.Hold hold,
+            LongFunction<CompletableFuture<Catalog>> action,
+            long deadlineMillis,
+            CompletableFuture<Catalog> result) {}
+
+    Leader(NodeEnvironment environment, Scope term, CatalogWriter writer) {
+        this.environment = environment;
+        this.term = term;
+        this.writer = writer;
+        membership = new Membership(term);
+        generations = new GenerationManager(environment, term, writer, membership);
+        lastTickMillis = term.getElapsedMillis();
+    }
+
+    void start() {
+        term.schedulePeriodically(LEASE_RENEWAL_MILLIS, writer::renewLease);
+        term.schedulePeriodically(TICK_MILLIS, () -> {
+            startNextOperation();
+            status = membership.sampleStatus();
+        });
+        term.addCloseAction(
+                () -> operations.forEach(
+                        operation -> operation
+                                .result()
+                                .completeExceptionally(
+                                        new QueryException(
+                                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                                "the coordinator lost its leadership, so the statement may or may not have taken effect; reconnect and check with SHOW"))));
+    }
+
+    ClusterStatus getStatus() {
+        return status;
+    }
+
+    void onMessage(NodeMessage message) {
+        if (message instanceof NodeMessage.Heartbeat heartbeat) {
+            membership.onHeartbeat(heartbeat, writer.getCatalog().version());
+        } else if (message instanceof NodeMessage.HoldReply reply && currentHold != null) {
+            currentHold.onReply(reply);
+        }
+    }
+
+    CompletableFuture<Catalog> updateCatalog(ClusterControl.Hold hold, ClusterControl.Update update) {
+        return enqueueOperation(
+                hold,
+                cutNanos -> update.computeChanges(writer.getCatalog(), cutNanos)
+                        .thenComposeAsync(writer::appendChanges, term));
+    }
+
+    CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+        return enqueueOperation(new ClusterControl.Hold.Nothing(), _ -> generations.removeDataflow(dataflowId));
+    }
+
+    private CompletableFuture<Catalog> enqueueOperation(
+            ClusterControl.Hold hold, LongFunction<CompletableFuture<Catalog>> action) {
+        Operation operation = new Operation(
+                hold, action, term.getElapsedMillis() + OPERATION_TIMEOUT_MILLIS, new CompletableFuture<>());
+        operations.addLast(operation);
+        term.execute(this::startNextOperation);
+        return operation.result();
+    }
+
+    private void startNextOperation() {
+        long nowMillis = term.getElapsedMillis();
+        membership.discountPause(Math.max(0, nowMillis - lastTickMillis - 2 * TICK_MILLIS));
+        lastTickMillis = nowMillis;
+        if (busy) {
+            return;
+        }
+        CompletableFuture<Catalog> reassignment = generations.startNextReassignment();
+        if (reassignment != null) {
+            busy = true;
+            term.whenDone(reassignment, _ -> finishOperation());
+        } else if (!operations.isEmpty()
+                && HoldProtocol.canHold(
+                        writer.getCatalog(), operations.getFirst().hold())) {
+            busy = true;
+            Operation operation = operations.getFirst();
+            currentHold = new HoldProtocol(environment, term, writer.getCatalog(), operation.hold());
+            term.whenDone(currentHold.requestHold(), cutNanos -> onHoldDecided(operation, cutNanos));
+        }
+    }
+
+    private void onHoldDecided(Operation operation, OptionalLong cutNanos) {
+        if (cutNanos.isEmpty() && term.getElapsedMillis() < operation.deadlineMillis()) {
+            releaseHold(operation);
+            return;
+        }
+        CompletableFuture<Catalog> outcome = CompletableFuture.completedFuture(cutNanos)
+                .thenCompose(cut -> operation
+                        .action()
+                        .apply(cut.orElseThrow(() -> new QueryException(
+                                SqlState.CANNOT_CONNECT_NOW,
+                                "the workers did not answer, so nothing was changed; see SHOW WORKERS"))));
+        term.whenDone(
+                outcome,
+                catalog -> {
+                    operations.removeFirst().result().complete(catalog);
+                    finishOperation();
+                },
+                failure -> {
+                    operations.removeFirst().result().completeExceptionally(failure);
+                    releaseHold(operation);
+                });
+    }
+
+    private void releaseHold(Operation operation) {
+        if (operation.hold() instanceof ClusterControl.Hold.Nothing) {
+            finishOperation();
+        } else {
+            term.whenDone(writer.appendChanges(List.of()), _ -> finishOperation());
+        }
+    }
+
+    private void finishOperation() {
+        busy = false;
+        startNextOperation();
+    }
+}

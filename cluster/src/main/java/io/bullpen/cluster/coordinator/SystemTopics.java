@@ -1,0 +1,37 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.dataflow.task.CheckpointStore;
+import io.bullpen.environment.log.LogService;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates the topics in which Bullpen stores its own data. */
+final class SystemTopics {
+    private static final Map<String, String> PERMANENT =
+            Map.of("cleanup.policy", "delete", "retention.ms", "-1", "retention.bytes", "-1");
+
+    private SystemTopics() {}
+
+    static CompletableFuture<Void> createClusterTopics(LogService log, Namespace namespace) {
+        // Recovery reads the whole position topic, and the broker compacts only closed segments.
+        Map<String, String> compacted =
+                Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0.1");
+        Map<String, String> shortLived =
+                Map.of("cleanup.policy", "delete", "segment.bytes", "1048576", "retention.ms", "3600000");
+        return CompletableFuture.allOf(
+                log.createTopic(namespace.getCatalogPartition().topic(), 1, PERMANENT),
+                log.createTopic(namespace.getErrorPartition().topic(), 1, PERMANENT),
+                log.createTopic(namespace.getPositionPartition().topic(), 1, compacted),
+                log.createTopic(namespace.getLeasePartition().topic(), 1, shortLived));
+    }
+
+    static CompletableFuture<Void> createCheckpointTopic(LogService log, Namespace namespace, int dataflowId) {
+        // Deleting old checkpoints frees disk space one segment at a time.
+        Map<String, String> configuration = new HashMap<>(PERMANENT);
+        configuration.put("segment.bytes", Integer.toString(32 << 20));
+        return log.createTopic(
+                namespace.getCheckpointTopic(dataflowId), CheckpointStore.PARTITION_COUNT, configuration);
+    }
+}

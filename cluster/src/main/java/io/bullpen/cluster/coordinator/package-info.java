@@ -1,0 +1,13 @@
+/**
+ * The coordinator. It is off the data path: it records statements and assigns generations, and output continues
+ * without it.
+ *
+ * <pre>
+ * Coordinator --elects--> Leader --+-- CatalogWriter     the fenced writer of catalog and lease
+ *                                  +-- Membership        heartbeats and failure reports to usable workers
+ *                                  +-- GenerationManager record, fence, read positions, activate
+ *                                  +-- HoldProtocol      stops dataflows while a cut is recorded
+ *                                  '-- TopicMonitor      added partitions, recreated topics
+ * </pre>
+ */
+package io.bullpen.cluster.coordinator;

@@ -1,0 +1,40 @@
+package io.bullpen.cluster.protocol;
+
+import io.bullpen.dataflow.task.TaskId;
+import io.bullpen.dataflow.task.TaskMessage;
+import io.bullpen.dataflow.task.TaskStatus;
+import java.util.List;
+
+/** A message between nodes. */
+public sealed interface NodeMessage {
+    /** Carries a message between two tasks. */
+    record TaskEnvelope(TaskId receiver, int senderIndex, TaskMessage message) implements NodeMessage {}
+
+    /**
+     * Tells the leader that a worker is alive, and what it runs.
+     *
+     * @param draining true if the worker wants to exit once it has no task
+     * @param failures the active generations in which a task of this worker has failed
+     */
+    record Heartbeat(
+            WorkerIdentity worker,
+            long catalogVersion,
+            boolean draining,
+            List<TaskStatus> tasks,
+            List<GenerationFailure> failures)
+            implements NodeMessage {}
+
+    /** Asks a task to hold until the catalog is newer than {@code catalogVersion}. */
+    record HoldRequest(TaskId task, long catalogVersion, boolean includeReader, String replyAddress)
+            implements NodeMessage {}
+
+    /** Confirms a {@link HoldRequest}. */
+    record HoldReply(TaskId task, long catalogVersion, long earliestCutNanos) implements NodeMessage {}
+
+    /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */
+    record WorkerIdentity(String id, long incarnation, String address, int threadCount) {}
+
+    /** Why a generation stopped on a worker, and which of its peers the worker could not reach. */
+    record GenerationFailure(
+            int dataflowId, int generation, String message, boolean permanent, List<String> unreachableAddresses) {}
+}

@@ -1,0 +1,2 @@
+/** The messages between nodes, and their encoding. */
+package io.bullpen.cluster.protocol;

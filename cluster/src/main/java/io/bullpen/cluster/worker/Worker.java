@@ -1,0 +1,261 @@
+package io.bullpen.cluster.worker;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.QueryException;
+import io.bullpen.dataflow.task.PlanCache;
+import io.bullpen.dataflow.task.Task;
+import io.bullpen.dataflow.task.TaskHost;
+import io.bullpen.dataflow.task.TaskId;
+import io.bullpen.dataflow.task.TaskMessage;
+import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogService;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the tasks that the catalog assigns to this process. It keeps nothing that a restart would need. */
+public final class Worker implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+
+    private final NodeMessage.WorkerIdentity identity;
+    private final NodeEnvironment environment;
+    private final List<? extends Scheduler> taskThreads;
+    private final Scope scope;
+    private final CatalogLog catalogLog;
+    private final TaskHost host;
+    /** Written by the control thread, and read by task and transport threads to deliver messages. */
+    private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
+
+    private final Map<Integer, NodeMessage.GenerationFailure> failuresByDataflow = new TreeMap<>();
+    private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private boolean draining;
+
+    public Worker(
+            String id, NodeEnvironment environment, List<? extends Scheduler> taskThreads, TaskSettings settings) {
+        long incarnation = environment.scheduler().getEpochMillis();
+        identity = new NodeMessage.WorkerIdentity(
+                id, incarnation, environment.transport().getAddress(), taskThreads.size());
+        this.environment = environment;
+        this.taskThreads = taskThreads;
+        scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
+        catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
+        host = new Host(settings);
+    }
+
+    public void start() {
+        environment.startTransport(this::onMessage, address -> scope.execute(() -> onLinkFailure(address)));
+        scope.execute(() -> {
+            scope.addCloseAction(() -> tasks.values().forEach(Task::stop));
+            catalogLog.start();
+            scope.schedulePeriodically(NodeEnvironment.HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
+        });
+    }
+
+    /** Asks the leader to move this worker's tasks. The future completes when it has; callers add a timeout. */
+    public CompletableFuture<Void> drainTasks() {
+        scope.execute(() -> {
+            draining = true;
+            sendHeartbeat();
+            checkDrained();
+        });
+        return drained;
+    }
+
+    @Override
+    public void close() {
+        scope.execute(scope::close);
+    }
+
+    private void onCatalog(Catalog catalog) {
+        for (Map.Entry<TaskId, Task> entry : List.copyOf(tasks.entrySet())) {
+            if (catalog.isActive(entry.getKey().dataflowId(), entry.getKey().generation())) {
+                entry.getValue().deliverCatalog(catalog);
+            } else {
+                entry.getValue().stop();
+                tasks.remove(entry.getKey());
+            }
+        }
+        failuresByDataflow.values().removeIf(failure -> !catalog.isActive(failure.dataflowId(), failure.generation()));
+        catalog.dataflows().values().forEach(dataflow -> startAssignedTasks(dataflow, catalog));
+        List<NodeMessage.HoldRequest> holds = List.copyOf(deferredHolds);
+        deferredHolds.clear();
+        holds.forEach(this::onHoldRequest);
+        checkDrained();
+    }
+
+    private void startAssignedTasks(DataflowEntry dataflow, Catalog catalog) {
+        Generation generation = dataflow.generation();
+        if (generation == null || !generation.active()) {
+            return;
+        }
+        for (int index = 0; index < generation.tasks().size(); index++) {
+            Generation.TaskSlot slot = generation.tasks().get(index);
+            TaskId id = new TaskId(dataflow.id(), generation.number(), index);
+            if (slot.workerId().equals(identity.id())
+                    && slot.incarnation() == identity.incarnation()
+                    && !tasks.containsKey(id)) {
+                LOGGER.info("Starting {}", id);
+                Task task = new Task(id, dataflow, host, taskThreads.get(slot.threadIndex()));
+                tasks.put(id, task);
+                task.start(catalog);
+            }
+        }
+    }
+
+    private void checkDrained() {
+        if (draining && tasks.isEmpty()) {
+            drained.complete(null);
+        }
+    }
+
+    private void onMessage(NodeMessage message) {
+        if (message instanceof NodeMessage.TaskEnvelope(TaskId receiver, int senderIndex, TaskMessage content)) {
+            // Only a first progress report can precede its receiver, and the sequencer asks for those again.
+            Task task = tasks.get(receiver);
+            if (task != null) {
+                task.deliverMessage(senderIndex, content);
+            }
+        } else if (message instanceof NodeMessage.HoldRequest request) {
+            scope.execute(() -> onHoldRequest(request));
+        }
+    }
+
+    private void onHoldRequest(NodeMessage.HoldRequest request) {
+        // Seeing the version first ends the previous hold, so consecutive statements cannot starve the dataflow.
+        if (request.catalogVersion() > catalogLog.getCatalog().version()) {
+            deferredHolds.add(request);
+            return;
+        }
+        Task task = tasks.get(request.task());
+        if (task != null) {
+            task.hold(
+                    request.catalogVersion(),
+                    request.includeReader(),
+                    cutNanos -> environment.sendMessage(
+                            request.replyAddress(),
+                            new NodeMessage.HoldReply(request.task(), request.catalogVersion(), cutNanos)));
+        }
+    }
+
+    private void onLinkFailure(String address) {
+        tasks.forEach((id, task) -> {
+            if (task.getGeneration().tasks().stream()
+                    .anyMatch(slot -> slot.address().equals(address))) {
+                task.stop();
+                recordFailure(id, "the link to " + address + " failed", /* permanent= */ false, List.of(address));
+            }
+        });
+    }
+
+    private void recordFailure(TaskId task, String message, boolean permanent, List<String> unreachable) {
+        if (!tasks.containsKey(task)) {
+            return;
+        }
+        NodeMessage.GenerationFailure first = failuresByDataflow.get(task.dataflowId());
+        Set<String> addresses = new TreeSet<>(unreachable);
+        if (first != null) {
+            addresses.addAll(first.unreachableAddresses());
+        }
+        if (first == null || !first.permanent()) {
+            failuresByDataflow.put(
+                    task.dataflowId(),
+                    new NodeMessage.GenerationFailure(
+                            task.dataflowId(), task.generation(), message, permanent, List.copyOf(addresses)));
+        }
+        if (first == null) {
+            sendHeartbeat();
+        }
+    }
+
+    private void sendHeartbeat() {
+        Catalog catalog = catalogLog.getCatalog();
+        LeaderEntry leader = catalog.leader();
+        if (leader != null) {
+            List<TaskStatus> statuses = tasks.values().stream()
+                    .map(Task::getStatus)
+                    .filter(Objects::nonNull)
+                    .toList();
+            environment.sendMessage(
+                    leader.address(),
+                    new NodeMessage.Heartbeat(
+                            identity, catalog.version(), draining, statuses, List.copyOf(failuresByDataflow.values())));
+        }
+    }
+
+    private final class Host implements TaskHost {
+        private final TaskSettings settings;
+        private final PlanCache planCache = new PlanCache();
+
+        Host(TaskSettings settings) {
+            this.settings = settings;
+        }
+
+        @Override
+        public LogService getLog() {
+            return environment.log();
+        }
+
+        @Override
+        public Namespace getNamespace() {
+            return environment.namespace();
+        }
+
+        @Override
+        public TaskSettings getSettings() {
+            return settings;
+        }
+
+        @Override
+        public PlanCache getPlanCache() {
+            return planCache;
+        }
+
+        @Override
+        public CompletableFuture<Catalog> readLatestCatalog() {
+            return catalogLog.readToEnd();
+        }
+
+        @Override
+        public void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message) {
+            NodeMessage envelope = new NodeMessage.TaskEnvelope(receiver, senderIndex, message);
+            if (address.equals(identity.address())) {
+                onMessage(envelope);
+            } else {
+                environment.sendMessage(address, envelope);
+            }
+        }
+
+        @Override
+        public void reportFailure(TaskId task, Throwable failure) {
+            boolean permanent = failure instanceof QueryException;
+            if (permanent || failure instanceof LogException || failure instanceof UncheckedIOException) {
+                LOGGER.warn("Stopped {}: {}", task, failure.getMessage());
+            } else {
+                LOGGER.error("Stopped {}", task, failure);
+            }
+            String message = permanent ? String.valueOf(failure.getMessage()) : failure.toString();
+            scope.execute(() -> recordFailure(task, message, permanent, List.of()));
+        }
+    }
+}

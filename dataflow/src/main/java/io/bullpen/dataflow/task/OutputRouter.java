@@ -1,0 +1,49 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.OutputPositions;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Collects the encoded rows of each step by writer, and drops those that an earlier generation committed. */
+final class OutputRouter {
+    private final TaskContext context;
+    private final OutputPositions committed;
+    private final Map<Long, Map<Integer, List<TaskGraph.OutputChunk>>> chunksByStep = new HashMap<>();
+
+    OutputRouter(TaskContext context) {
+        this.context = context;
+        committed = new OutputPositions(context.generation().recovery().outputs());
+    }
+
+    void addChunks(long step, Position end, List<TaskGraph.OutputChunk> chunks, Catalog catalog) {
+        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter =
+                chunksByStep.computeIfAbsent(step, _ -> new HashMap<>());
+        for (TaskGraph.OutputChunk chunk : chunks) {
+            // No step spans a committed position, so a step is either committed whole or not at all.
+            if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))) {
+                StandingQuery query = Objects.requireNonNull(catalog.queries().get(chunk.queryId()))
+                        .query();
+                int writer = query.getWriterTask(chunk.output(), context.getTaskCount());
+                chunksByWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(chunk);
+            }
+        }
+    }
+
+    void sendChunks(long step) {
+        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = Objects.requireNonNull(chunksByStep.remove(step));
+        for (int writer = 0; writer < context.getTaskCount(); writer++) {
+            List<TaskGraph.OutputChunk> chunks = chunksByWriter.getOrDefault(writer, List.of());
+            if (writer != context.id().index()) {
+                context.addToMetric(TaskMetric.EXCHANGE_BYTES, PendingStep.countBytes(chunks));
+            }
+            context.sendMessage(writer, new TaskMessage.SinkInput(step, chunks));
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.Step;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeSet;
+
+/**
+ * Holds a reader's accepted rows until a step releases them. Rows are never sorted in memory; instead, an ordered
+ * sample of their positions tells how far a step may go for a given number of rows.
+ */
+final class RowBuffer implements AutoCloseable {
+    /** Each this many bytes of a record count as one more row, so that row budgets also bound bytes. */
+    private static final int BYTES_PER_WEIGHT = 256;
+
+    private final StreamTable table;
+    private final TaskSettings settings;
+    private final int chunkCapacity;
+    private final int sampleStride;
+    private final int fixedRowBytes;
+    private final Queue<RowChunk> closedChunks =
+            new PriorityQueue<>(Comparator.comparingLong(RowChunk::getMinTimeNanos));
+    private final Deque<RowChunk> freeChunks = new ArrayDeque<>();
+    private final List<SpilledRun> spilledRuns = new ArrayList<>();
+    /** One position for every {@link #sampleStride} rows that no announced step covers. */
+    private final NavigableSet<Position> samples = new TreeSet<>();
+
+    private final int[] selection;
+    private final Vector[] gathered;
+    private RowChunk openChunk;
+    private long closedBytes;
+    private int weightSinceSample;
+
+    RowBuffer(StreamTable table, TaskSettings settings) {
+        this.table = table;
+        this.settings = settings;
+        chunkCapacity = Math.min(Vector.BATCH_CAPACITY, settings.maxStepRows());
+        sampleStride = Math.max(1, settings.maxStepRows() / 256);
+        fixedRowBytes = (table.columns().size() + 1) * Long.BYTES;
+        selection = new int[chunkCapacity];
+        gathered = new RowChunk(table).getColumns();
+        openChunk = new RowChunk(table);
+        openChunk.reset(chunkCapacity, openChunk);
+    }
+
+    /** Returns the chunk into whose next row a record is decoded. */
+    RowChunk getOpenChunk() {
+        return openChunk;
+    }
+
+    /** Keeps the row that was last decoded. */
+    void acceptRow(long timeNanos, long sequence, int recordBytes) {
+        int extraWeight = recordBytes / BYTES_PER_WEIGHT;
+        openChunk.acceptRow(timeNanos, sequence, fixedRowBytes + extraWeight * BYTES_PER_WEIGHT);
+        weightSinceSample += 1 + extraWeight;
+        if (weightSinceSample >= sampleStride) {
+            weightSinceSample = 0;
+            samples.add(new Position(timeNanos, sequence));
+        }
+        if (openChunk.getRowCount() == chunkCapacity) {
+            closeOpenChunk();
+        }
+    }
+
+    /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
+    Position findLimit(int rowCount) {
+        int rank = Math.max(1, rowCount / sampleStride);
+        return rank >= samples.size()
+                ? Position.atTime(Long.MAX_VALUE)
+                : samples.stream().skip(rank).findFirst().orElseThrow();
+    }
+
+    /** Returns the watermark above which a partition contributes nothing to the next two steps. */
+    long findHorizonNanos() {
+        return findLimit(2 * settings.maxStepRows()).timeNanos();
+    }
+
+    void onStepAnnounced(Position end) {
+        samples.headSet(end).clear();
+    }
+
+    /** Returns the rows of {@code step}, and forgets them as they are read. Steps are released in order. */
+    TaskGraph.SourceRows releaseRows(Step step) {
+        return new Release(step);
+    }
+
+    /** Moves all rows to disk, as one sorted run, if they exceed the memory limit. */
+    void spillIfFull() {
+        // Late and rejected records add to the dictionaries too, without ever filling the open chunk.
+        if (Arrays.stream(openChunk.getColumns())
+                .anyMatch(column -> column.getDictionary().isFull())) {
+            closeOpenChunk();
+        }
+        if (getBufferedBytes() > settings.maxBufferedBytes()) {
+            closeOpenChunk();
+            spilledRuns.add(new SpilledRun(settings.spillDirectory(), closedChunks, chunkCapacity));
+            closedChunks.clear();
+            closedBytes = 0;
+        }
+    }
+
+    long getBufferedBytes() {
+        return closedBytes + openChunk.getByteCount();
+    }
+
+    long getSpilledBytes() {
+        return spilledRuns.stream().mapToLong(SpilledRun::getFileBytes).sum();
+    }
+
+    @Override
+    public void close() {
+        spilledRuns.forEach(SpilledRun::close);
+    }
+
+    private void closeOpenChunk() {
+        RowChunk full = openChunk;
+        openChunk = allocateChunk();
+        storeChunk(full);
+    }
+
+    private RowChunk allocateChunk() {
+        RowChunk chunk = freeChunks.isEmpty() ? new RowChunk(table) : freeChunks.removeLast();
+        chunk.reset(chunkCapacity, openChunk);
+        return chunk;
+    }
+
+    private void storeChunk(RowChunk chunk) {
+        if (chunk.getMinTimeNanos() != Long.MAX_VALUE) {
+            closedChunks.add(chunk);
+            closedBytes += chunk.getByteCount();
+        } else if (freeChunks.size() * chunkCapacity < 2 * settings.maxStepRows()) {
+            freeChunks.addLast(chunk);
+        }
+    }
+
+    /** Visits the chunks that overlap one step, and presents each one's rows of that step as a batch. */
+    private final class Release implements TaskGraph.SourceRows {
+        private final Step step;
+        private final Deque<RowChunk> remaining = new ArrayDeque<>();
+        private final BitSet gatheredColumns = new BitSet();
+        private RowChunk current = openChunk;
+        private int rowCount;
+
+        Release(Step step) {
+            this.step = step;
+            long endNanos = step.end().timeNanos();
+            while (!closedChunks.isEmpty() && closedChunks.element().getMinTimeNanos() <= endNanos) {
+                remaining.add(closedChunks.remove());
+                closedBytes -= remaining.getLast().getByteCount();
+            }
+            for (SpilledRun run : spilledRuns) {
+                while (run.hasBlockBelow(step.end())) {
+                    remaining.add(run.readBlock(allocateChunk()));
+                }
+            }
+            spilledRuns.removeIf(SpilledRun::closeIfExhausted);
+            remaining.add(openChunk);
+        }
+
+        @Override
+        public int loadBatch() {
+            gatheredColumns.clear();
+            rowCount = 0;
+            while (rowCount == 0 && !remaining.isEmpty()) {
+                current = remaining.remove();
+                rowCount = current.releaseRows(step, selection);
+                // The last chunk is the open one. A freed chunk stays intact until the reader decodes again.
+                if (!remaining.isEmpty()) {
+                    storeChunk(current);
+                }
+            }
+            return rowCount;
+        }
+
+        @Override
+        public Vector getColumn(int index) {
+            if (rowCount == current.getRowCount()) {
+                return current.getColumns()[index];
+            }
+            if (!gatheredColumns.get(index)) {
+                gatheredColumns.set(index);
+                gathered[index].gather(current.getColumns()[index], selection, rowCount);
+            }
+            return gathered[index];
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.Step;
+import java.util.stream.Stream;
+
+/** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no row is moved. */
+final class RowChunk {
+    /** The table's columns, then the sequence. */
+    private final Vector[] columns;
+
+    private final Vector times;
+    private final Vector sequences;
+    private int rowCount;
+    private long byteCount;
+    private long minTimeNanos = Long.MAX_VALUE;
+
+    RowChunk(StreamTable table) {
+        columns = Stream.concat(table.columns().stream().map(Column::type), Stream.of(SqlType.BIGINT))
+                .map(Vector::new)
+                .toArray(Vector[]::new);
+        times = columns[table.timeColumnIndex()];
+        sequences = columns[columns.length - 1];
+    }
+
+    /** Empties the chunk, and continues the dictionaries of {@code predecessor} unless they are full. */
+    void reset(int capacity, RowChunk predecessor) {
+        for (int index = 0; index < columns.length; index++) {
+            columns[index].reset(capacity);
+            if (columns[index].getType().kind() == TypeKind.VARCHAR) {
+                StringDictionary dictionary = predecessor.columns[index].getDictionary();
+                columns[index].setDictionary(dictionary.isFull() ? new StringDictionary() : dictionary);
+            }
+        }
+        rowCount = 0;
+        byteCount = 0;
+        minTimeNanos = Long.MAX_VALUE;
+    }
+
+    Vector[] getColumns() {
+        return columns;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the lowest time of an unreleased row, or {@code Long.MAX_VALUE} if there is none. */
+    long getMinTimeNanos() {
+        return minTimeNanos;
+    }
+
+    Position getPosition(int row) {
+        return new Position(times.getWords()[row], sequences.getWords()[row]);
+    }
+
+    /** Keeps the row that has been decoded at index {@link #getRowCount}. */
+    void acceptRow(long timeNanos, long sequence, int rowBytes) {
+        sequences.getWords()[rowCount++] = sequence;
+        byteCount += rowBytes;
+        minTimeNanos = Math.min(minTimeNanos, timeNanos);
+    }
+
+    /** Writes the indexes of the rows in {@code step} to {@code selection}, and returns their count. */
+    int releaseRows(Step step, int[] selection) {
+        long[] timeWords = times.getWords();
+        long startNanos = step.start().timeNanos();
+        long endNanos = step.end().timeNanos();
+        long remainingMinNanos = Long.MAX_VALUE;
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long timeNanos = timeWords[row];
+            boolean afterStart = timeNanos > startNanos;
+            boolean beforeEnd = timeNanos < endNanos;
+            if (timeNanos == startNanos || timeNanos == endNanos) {
+                afterStart = !step.start().isAbove(timeNanos, sequences.getWords()[row]);
+                beforeEnd = step.end().isAbove(timeNanos, sequences.getWords()[row]);
+            }
+            selection[count] = row;
+            count += (afterStart ? 1 : 0) & (beforeEnd ? 1 : 0);
+            remainingMinNanos = Math.min(remainingMinNanos, beforeEnd ? Long.MAX_VALUE : timeNanos);
+        }
+        minTimeNanos = remainingMinNanos;
+        return count;
+    }
+}

@@ -1,0 +1,115 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Position;
+import io.bullpen.environment.log.LogWriter;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the parts of a task that is entitled to write, and reports their progress to the sequencer. */
+final class RunningTask {
+    private final TaskContext context;
+    private final TransactionalSink sink;
+    private final SourceReader reader;
+    private final StepRunner runner;
+    private final CheckpointCollector checkpoints;
+    private final @Nullable Sequencer sequencer;
+    private TaskMessage.Progress reported = new TaskMessage.Progress(0, Position.BEGINNING, false, 0, 0);
+    private long announcedStep;
+    private int rowBudget;
+
+    RunningTask(TaskContext context, Catalog catalog, LogWriter outputWriter, CheckpointStore store) {
+        this.context = context;
+        sink = new TransactionalSink(context, outputWriter, this::onProgress);
+        reader = new SourceReader(context, catalog.getStream(context.dataflow().table()), sink, this::onProgress);
+        runner = new StepRunner(context, catalog, reader, sink, store, this::onProgress);
+        checkpoints = new CheckpointCollector(context, store);
+        sequencer = context.id().index() == TaskContext.SEQUENCER_TASK ? new Sequencer(context, checkpoints) : null;
+        rowBudget = RowBudget.getInitialRows(context.getSettings());
+    }
+
+    void start(Catalog catalog, List<List<ByteSlice>> stateFiles) {
+        runner.restoreState(stateFiles);
+        context.sendMessage(TaskContext.SEQUENCER_TASK, reported);
+        if (sequencer != null) {
+            sequencer.start();
+        }
+        onCatalog(catalog);
+    }
+
+    void onCatalog(Catalog catalog) {
+        sink.onCatalog(catalog);
+        runner.onCatalog(catalog);
+        reader.onCatalog(catalog);
+        if (sequencer != null) {
+            sequencer.onCatalog(catalog);
+        }
+        onProgress();
+    }
+
+    void onMessage(int sender, TaskMessage message) {
+        switch (message) {
+            case TaskMessage.ProgressRequest _ -> context.sendMessage(TaskContext.SEQUENCER_TASK, reported);
+            case TaskMessage.Progress progress ->
+                Objects.requireNonNull(sequencer).onProgress(sender, progress);
+            case TaskMessage.CheckpointPart part -> checkpoints.onPart(sender, part);
+            case TaskMessage.StageInput input -> runner.onStageInput(sender, input);
+            case TaskMessage.SinkInput input -> runner.onSinkInput(sender, input);
+            // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
+            case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
+            case TaskMessage.StepStart start -> {
+                announcedStep = start.step();
+                rowBudget = start.nextRowBudget();
+                reader.getBuffer().onStepAnnounced(start.end());
+                runner.onStepStart(start);
+                onProgress();
+            }
+        }
+    }
+
+    long hold(long version, boolean includeReader) {
+        if (includeReader) {
+            reader.holdRecords(version);
+        }
+        return sequencer == null ? Long.MIN_VALUE : sequencer.holdSteps(version);
+    }
+
+    TaskStatus sampleStatus() {
+        Map<TaskMetric, Long> metrics = new EnumMap<>(context.metrics());
+        metrics.put(TaskMetric.BUFFERED_BYTES, reader.getBuffer().getBufferedBytes());
+        metrics.put(TaskMetric.SPILLED_BYTES, reader.getBuffer().getSpilledBytes());
+        metrics.put(TaskMetric.UNCOMMITTED_BYTES, sink.getUncommittedBytes());
+        metrics.put(TaskMetric.STATE_BYTES, runner.getStateBytes());
+        TaskId id = context.id();
+        return new TaskStatus(
+                id.dataflowId(),
+                id.generation(),
+                id.index(),
+                sink.getCommittedPosition().timeNanos(),
+                reader.sampleStatus(),
+                sink.copyCommittedRowCounts(),
+                metrics,
+                checkpoints.getLastComplete());
+    }
+
+    private void onProgress() {
+        Position watermark = Position.atTime(reader.getWatermarkNanos());
+        Position rowLimit = reader.getBuffer().findLimit(rowBudget);
+        boolean returnsCredits = !sink.isFull();
+        TaskMessage.Progress progress = new TaskMessage.Progress(
+                announcedStep,
+                Position.min(watermark, rowLimit),
+                watermark.isAbove(rowLimit),
+                returnsCredits ? runner.getFinishedStep() : reported.creditedStep(),
+                returnsCredits ? runner.getFinishedStepBytes() : reported.stepBytes());
+        if (!progress.equals(reported)) {
+            reported = progress;
+            context.sendMessage(TaskContext.SEQUENCER_TASK, progress);
+        }
+        reader.tryFetch();
+    }
+}

@@ -1,0 +1,210 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.Position;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.RecordCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a task's source partitions, maintains their watermarks, and puts the accepted rows in a {@link RowBuffer}. */
+final class SourceReader {
+    private static final int FETCH_WAIT_MILLIS = 50;
+
+    private final TaskContext context;
+    private final StreamEntry stream;
+    private final TransactionalSink sink;
+    private final Runnable progressListener;
+    private final List<SourcePartition> partitions = new ArrayList<>();
+    private final RecordClassifier classifier;
+    private final SideOutputs sideOutputs;
+    private final RowBuffer buffer;
+    private @Nullable LogReader reader;
+    private int knownAdvanceCount;
+    private long catalogVersion;
+    private long heldVersion = -1;
+    private boolean fetching;
+    private @Nullable Runnable heldFetch;
+
+    SourceReader(TaskContext context, StreamEntry stream, TransactionalSink sink, Runnable progressListener) {
+        this.context = context;
+        this.stream = stream;
+        this.sink = sink;
+        this.progressListener = progressListener;
+        classifier = new RecordClassifier(stream.table());
+        sideOutputs = new SideOutputs(context, stream, sink);
+        buffer = new RowBuffer(stream.table(), context.getSettings());
+        context.scope().addCloseAction(buffer::close);
+        Map<Integer, SourcePoint> replayPoints = new HashMap<>();
+        context.getCheckpoint().replayPoints().forEach(point -> replayPoints.put(point.partition(), point));
+        for (int index = 0; index < stream.partitionCount(); index++) {
+            if (stream.getReaderTask(index, context.getTaskCount())
+                    == context.id().index()) {
+                SourcePoint start = replayPoints.getOrDefault(index, new SourcePoint(index, 0, Long.MIN_VALUE));
+                partitions.add(new SourcePartition(start, context.scope().getElapsedMillis()));
+            }
+        }
+    }
+
+    RowBuffer getBuffer() {
+        return buffer;
+    }
+
+    void onCatalog(Catalog catalog) {
+        catalogVersion = catalog.version();
+        List<SourcePoint> advances = catalog.getStream(stream.table().name()).advances();
+        for (SourcePoint advance : advances.subList(knownAdvanceCount, advances.size())) {
+            partitions.stream()
+                    .filter(partition -> partition.getIndex() == advance.partition())
+                    .forEach(partition -> partition.addAdvance(advance));
+        }
+        knownAdvanceCount = advances.size();
+        Runnable released = heldFetch;
+        if (released != null && catalogVersion > heldVersion) {
+            heldFetch = null;
+            released.run();
+        }
+    }
+
+    /** Consumes no record until the catalog is newer than {@code version}. */
+    void holdRecords(long version) {
+        heldVersion = Math.max(heldVersion, version);
+    }
+
+    /** Returns the lowest partition watermark, or {@code Long.MAX_VALUE} if this task reads no partition. */
+    long getWatermarkNanos() {
+        return partitions.stream()
+                .mapToLong(SourcePartition::getWatermarkNanos)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns where each partition must be read from to find every row at or above {@code released}. */
+    List<SourcePoint> advanceReplayPoints(Position released) {
+        return partitions.stream()
+                .map(partition -> partition.advanceReplayPoint(released))
+                .toList();
+    }
+
+    List<TaskStatus.PartitionStatus> sampleStatus() {
+        long nowMillis = context.scope().getElapsedMillis();
+        return partitions.stream()
+                .map(partition -> partition.sampleStatus(nowMillis))
+                .toList();
+    }
+
+    /** Fetches the partitions that the next steps need. The others are ahead, and their backlog stays in the log. */
+    void tryFetch() {
+        if (fetching || sink.isFull()) {
+            return;
+        }
+        long horizonNanos = buffer.findHorizonNanos();
+        List<SourcePartition> selected = partitions.stream()
+                .filter(partition -> partition.getWatermarkNanos() <= horizonNanos)
+                .toList();
+        if (selected.isEmpty()) {
+            return;
+        }
+        if (reader == null) {
+            reader = context.host().getLog().openReader();
+            context.scope().addCloseAction(reader::close);
+        }
+        int maxBytes = Math.max(1, context.getSettings().maxFetchBytes() / partitions.size());
+        List<PartitionFetch> requests = selected.stream()
+                .map(SourcePartition::getPoint)
+                .map(point -> new PartitionFetch(
+                        new LogPartition(stream.table().topic(), point.partition()),
+                        stream.topicId(),
+                        point.offset(),
+                        maxBytes))
+                .toList();
+        fetching = true;
+        long startMillis = context.scope().getElapsedMillis();
+        context.scope()
+                .whenDone(
+                        reader.fetch(requests, FETCH_WAIT_MILLIS),
+                        results -> onFetched(selected, results, startMillis),
+                        this::onFetchFailure);
+    }
+
+    private void onFetchFailure(Throwable failure) {
+        boolean permanent =
+                failure instanceof LogException cause && cause.getReason() == LogException.Reason.DATA_MISSING;
+        context.scope()
+                .fail(
+                        permanent
+                                ? new QueryException(
+                                        SqlState.DATA_CORRUPTED,
+                                        "source records are no longer available: " + failure.getMessage())
+                                : failure);
+    }
+
+    private void onFetched(List<SourcePartition> selected, List<FetchedRecords> results, long startMillis) {
+        if (catalogVersion <= heldVersion) {
+            heldFetch = () -> onFetched(selected, results, startMillis);
+            return;
+        }
+        boolean behind = false;
+        for (int index = 0; index < selected.size(); index++) {
+            FetchedRecords fetched = results.get(index);
+            behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
+                    && fetched.nextOffset() < fetched.endOffset();
+            consumeRecords(selected.get(index), fetched);
+        }
+        buffer.spillIfFull();
+        sink.flush();
+        progressListener.run();
+        // At the end of the log, an immediate fetch would pay a request's cost for a few records.
+        long nextFetchMillis =
+                behind ? startMillis : startMillis + context.getSettings().stepIntervalMillis() / 4;
+        context.scope().schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), () -> {
+            fetching = false;
+            tryFetch();
+        });
+    }
+
+    private void consumeRecords(SourcePartition partition, FetchedRecords fetched) {
+        SourcePoint start = partition.getPoint();
+        Position restored = context.getCheckpoint().position();
+        long latenessNanos = stream.table().latenessNanos();
+        long maxTimeNanos = Long.MIN_VALUE;
+        long acceptedCount = 0;
+        RecordCursor record = fetched.records();
+        while (record.advance()) {
+            partition.applyAdvances(record.getOffset());
+            RowChunk chunk = buffer.getOpenChunk();
+            RecordClassifier.Kind kind =
+                    classifier.classifyRecord(partition.getIndex(), record, chunk.getColumns(), chunk.getRowCount());
+            long timeNanos = classifier.getTimeNanos();
+            if (kind == RecordClassifier.Kind.HEARTBEAT) {
+                partition.raiseWatermark(Math.min(timeNanos, classifier.getTimeCapNanos() - latenessNanos));
+            } else if (kind != RecordClassifier.Kind.ROW) {
+                sideOutputs.addRejected(partition, record, kind, classifier.getDetail());
+            } else if (timeNanos < partition.getWatermarkNanos()) {
+                sideOutputs.addLate(partition, record, timeNanos);
+            } else {
+                long cappedNanos = Math.min(timeNanos, classifier.getTimeCapNanos());
+                partition.raiseWatermark(Math.max(cappedNanos, Long.MIN_VALUE + latenessNanos) - latenessNanos);
+                long sequence = Position.toSequence(partition.getIndex(), record.getOffset());
+                if (!restored.isAbove(timeNanos, sequence)) {
+                    buffer.acceptRow(timeNanos, sequence, record.getValueLength());
+                    maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
+                }
+                acceptedCount++;
+            }
+        }
+        partition.finishFetch(start, maxTimeNanos, fetched);
+        context.addToMetric(TaskMetric.ACCEPTED_RECORDS, acceptedCount);
+    }
+}

@@ -1,0 +1,248 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.OperatorGraph;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.runtime.Step;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the stages of announced steps as their inputs arrive, oldest step first, and hands finished steps to the sink.
+ * It runs one stage per scheduler action, so that messages are handled in between.
+ */
+final class StepRunner {
+    private final TaskContext context;
+    private final SourceReader reader;
+    private final TransactionalSink sink;
+    private final CheckpointStore store;
+    private final Runnable progressListener;
+    private final OutputRouter outputRouter;
+    private final int readerTaskCount;
+    private final Deque<AnnouncedStep> announcedSteps = new ArrayDeque<>();
+    private final Map<Long, PendingStep> pendingSteps = new HashMap<>();
+
+    private Catalog catalog;
+    private @Nullable TaskGraph graph;
+    private Position announcedEnd;
+    private long finishedStep;
+    private long finishedStepBytes;
+    private boolean runScheduled;
+
+    private record AnnouncedStep(TaskMessage.StepStart announcement, Step interval, PendingStep pending) {}
+
+    StepRunner(
+            TaskContext context,
+            Catalog catalog,
+            SourceReader reader,
+            TransactionalSink sink,
+            CheckpointStore store,
+            Runnable progressListener) {
+        this.context = context;
+        this.catalog = catalog;
+        this.reader = reader;
+        this.sink = sink;
+        this.store = store;
+        this.progressListener = progressListener;
+        outputRouter = new OutputRouter(context);
+
+        announcedEnd = context.getCheckpoint().position();
+        StreamEntry stream = catalog.getStream(context.dataflow().table());
+        readerTaskCount = (int) IntStream.range(0, stream.partitionCount())
+                .map(partition -> stream.getReaderTask(partition, context.getTaskCount()))
+                .distinct()
+                .count();
+    }
+
+    /** Restores the graph now if there is state. Otherwise, queries can still join at the start until the first step. */
+    void restoreState(List<List<ByteSlice>> filesByTask) {
+        filesByTask.forEach(files -> getGraph().restoreState(files));
+    }
+
+    void onCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        scheduleRun();
+    }
+
+    void onStepStart(TaskMessage.StepStart start) {
+        Step interval = new Step(announcedEnd, start.end(), start.checkpoint() || start.planChange());
+        announcedSteps.addLast(new AnnouncedStep(start, interval, getPendingStep(start.step())));
+        announcedEnd = start.end();
+        scheduleRun();
+    }
+
+    void onStageInput(int sender, TaskMessage.StageInput input) {
+        getPendingStep(input.step()).addInput(sender, input);
+        scheduleRun();
+    }
+
+    void onSinkInput(int sender, TaskMessage.SinkInput input) {
+        getPendingStep(input.step()).addChunks(sender, input.chunks());
+        scheduleRun();
+    }
+
+    long getFinishedStep() {
+        return finishedStep;
+    }
+
+    long getFinishedStepBytes() {
+        return finishedStepBytes;
+    }
+
+    long getStateBytes() {
+        return graph == null ? 0 : graph.getRetainedBytes();
+    }
+
+    private PendingStep getPendingStep(long step) {
+        return pendingSteps.computeIfAbsent(step, _ -> new PendingStep());
+    }
+
+    private void scheduleRun() {
+        if (runScheduled) {
+            return;
+        }
+        runScheduled = true;
+        context.scope().execute(() -> {
+            runScheduled = false;
+            long startMillis = context.scope().getElapsedMillis();
+            if (tryRunStage()) {
+                context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
+                scheduleRun();
+            }
+        });
+    }
+
+    private boolean tryRunStage() {
+        int predecessorStage = Integer.MAX_VALUE;
+        for (AnnouncedStep step : announcedSteps) {
+            if (step.announcement().catalogVersion() > catalog.version()) {
+                return false;
+            }
+            int stage = step.pending().getNextStage();
+            if (stage < predecessorStage && hasAllInputs(step.pending())) {
+                if (stage < getGraph().getStageCount()) {
+                    runStage(step);
+                } else {
+                    finishStep(announcedSteps.removeFirst());
+                }
+                return true;
+            }
+            if (step.announcement().planChange()) {
+                return false;
+            }
+            predecessorStage = stage;
+        }
+        return false;
+    }
+
+    private boolean hasAllInputs(PendingStep step) {
+        int stage = step.getNextStage();
+        if (stage == getGraph().getStageCount()) {
+            return step.countSinkInputs() == context.getTaskCount();
+        }
+        return stage == 0 || step.countStageInputs() == (stage == 1 ? readerTaskCount : context.getTaskCount());
+    }
+
+    private void runStage(AnnouncedStep step) {
+        TaskGraph currentGraph = getGraph();
+        PendingStep pending = step.pending();
+        int stage = pending.getNextStage();
+        long number = step.announcement().step();
+        TaskGraph.StageOutput output;
+        if (stage == 0) {
+            output = currentGraph.runSourceStage(
+                    step.interval(), reader.getBuffer().releaseRows(step.interval()));
+            pending.setReplayPoints(reader.advanceReplayPoints(step.interval().end()));
+        } else {
+            output = currentGraph.runStage(stage, step.interval(), pending.takeStageInputs(context.getTaskCount()));
+        }
+        long byteCount = PendingStep.countBytes(output.chunks());
+        outputRouter.addChunks(number, step.interval().end(), output.chunks(), catalog);
+        if (stage + 1 == currentGraph.getStageCount()) {
+            outputRouter.sendChunks(number);
+        } else if (stage > 0 || !pending.getReplayPoints().isEmpty()) {
+            byteCount += sendStageInputs(number, stage + 1, output.messages());
+        }
+        pending.finishStage(step.announcement().checkpoint() ? writeState(stage) : ByteSlice.EMPTY, byteCount);
+    }
+
+    private long sendStageInputs(long step, int stage, List<ByteSlice> messages) {
+        long byteCount = 0;
+        for (int receiver = 0; receiver < context.getTaskCount(); receiver++) {
+            ByteSlice rows = messages.get(receiver);
+            context.sendMessage(receiver, new TaskMessage.StageInput(step, stage, rows));
+            byteCount += rows.length();
+        }
+        context.addToMetric(
+                TaskMetric.EXCHANGE_BYTES,
+                byteCount - messages.get(context.id().index()).length());
+        return byteCount;
+    }
+
+    private ByteSlice writeState(int stage) {
+        long startMillis = context.scope().getElapsedMillis();
+        ByteSlice state = getGraph().writeState(stage, context.getSettings().chainLength());
+        context.metrics()
+                .merge(TaskMetric.MAX_SNAPSHOT_MILLIS, context.scope().getElapsedMillis() - startMillis, Math::max);
+        return state;
+    }
+
+    private void finishStep(AnnouncedStep step) {
+        PendingStep pending = step.pending();
+        finishedStep = step.announcement().step();
+        finishedStepBytes = pending.getByteCount();
+        pendingSteps.remove(finishedStep);
+        context.addToMetric(TaskMetric.STEPS, 1);
+        CompletableFuture<Void> outputCommitted = sink.addStep(step.interval().end(), pending.listChunks());
+        if (step.announcement().checkpoint()) {
+            // Recovery produces no row below a checkpoint again, so the part must wait for the output as well.
+            List<SourcePoint> replayPoints = pending.getReplayPoints();
+            context.scope()
+                    .whenDone(
+                            store.writeFile(finishedStep, pending.getState())
+                                    .thenCombine(outputCommitted, (files, _) -> files),
+                            files -> context.sendMessage(
+                                    TaskContext.SEQUENCER_TASK, new TaskMessage.CheckpointPart(replayPoints, files)));
+        }
+        sink.flush();
+        if (step.announcement().planChange()) {
+            graph = buildGraph(step.interval().end().timeNanos());
+        }
+        progressListener.run();
+    }
+
+    private TaskGraph getGraph() {
+        if (graph == null) {
+            graph = buildGraph(context.getCheckpoint().position().timeNanos());
+        }
+        return graph;
+    }
+
+    private TaskGraph buildGraph(long timeNanos) {
+        List<StandingQuery> queries = catalog.listQueries(context.id().dataflowId()).stream()
+                .filter(entry -> entry.runsAt(timeNanos))
+                .map(QueryEntry::query)
+                .toList();
+        PlanCache cache = context.host().getPlanCache();
+        PhysicalPlan plan =
+                cache.getPlan(catalog.getStream(context.dataflow().table()).table(), queries);
+        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
+        return graph == null
+                ? OperatorGraph.create(plan, referenceRows, context.id().index(), context.getTaskCount())
+                : graph.switchPlan(plan, referenceRows);
+    }
+}

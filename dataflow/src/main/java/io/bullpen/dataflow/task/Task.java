@@ -1,0 +1,121 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogWriter;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's share of one generation of a dataflow. Any thread may call its methods, which only queue work. A task
+ * never recovers by itself: its first failure stops it, and the coordinator starts another generation.
+ */
+public final class Task {
+    private static final int STATUS_INTERVAL_MILLIS = 200;
+
+    private final TaskContext context;
+    private final Scope scope;
+    /** Events that arrived while the task was starting. */
+    private final List<Consumer<RunningTask>> deferredEvents = new ArrayList<>();
+
+    private @Nullable RunningTask running;
+    private volatile @Nullable TaskStatus status;
+
+    public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
+        scope = new Scope(thread, failure -> host.reportFailure(id, failure));
+        Generation generation = Objects.requireNonNull(dataflow.generation());
+        context = new TaskContext(id, dataflow, generation, host, scope, new EnumMap<>(TaskMetric.class));
+    }
+
+    /**
+     * Opens the writers, <em>then</em> confirms the generation. If a successor is recorded after the confirmation, its
+     * fence hits these writers. In the other order, a task that pauses between the two could open its writers after
+     * the fence, and commit beside its successor.
+     */
+    public void start(Catalog catalog) {
+        TaskId id = context.id();
+        Namespace namespace = context.host().getNamespace();
+        CompletableFuture<LogWriter> outputWriter =
+                openWriter(namespace.getOutputWriterId(id.dataflowId(), id.generation(), id.index()));
+        CompletableFuture<LogWriter> stateWriter =
+                openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), id.index()));
+        scope.whenDone(
+                CompletableFuture.allOf(outputWriter, stateWriter)
+                        .thenCompose(_ -> context.host().readLatestCatalog()),
+                latest -> {
+                    if (!latest.isActive(id.dataflowId(), id.generation())) {
+                        scope.close();
+                        return;
+                    }
+                    CheckpointStore store = new CheckpointStore(context, stateWriter.join());
+                    scope.whenDone(
+                            store.readOverlappingFiles(),
+                            files ->
+                                    run(new RunningTask(context, catalog, outputWriter.join(), store), catalog, files));
+                });
+    }
+
+    public void stop() {
+        scope.execute(scope::close);
+    }
+
+    public void deliverMessage(int sender, TaskMessage message) {
+        postEvent(task -> task.onMessage(sender, message));
+    }
+
+    /** Delivers a catalog in which this task's generation is still active. */
+    public void deliverCatalog(Catalog catalog) {
+        postEvent(task -> task.onCatalog(catalog));
+    }
+
+    /**
+     * Holds steps, and the reader too if {@code includeReader}, until the catalog is newer than {@code version}. Then
+     * passes the earliest time at which this task allows a cut to {@code acknowledge}.
+     */
+    public void hold(long version, boolean includeReader, LongConsumer acknowledge) {
+        postEvent(task -> acknowledge.accept(task.hold(version, includeReader)));
+    }
+
+    public Generation getGeneration() {
+        return context.generation();
+    }
+
+    /** Returns a recent status, or null while the task is starting. */
+    public @Nullable TaskStatus getStatus() {
+        return status;
+    }
+
+    private CompletableFuture<LogWriter> openWriter(String transactionalId) {
+        return scope.adoptResource(context.host().getLog().openWriter(transactionalId), LogWriter::close);
+    }
+
+    private void run(RunningTask task, Catalog catalog, List<List<ByteSlice>> stateFiles) {
+        running = task;
+        task.start(catalog, stateFiles);
+        deferredEvents.forEach(event -> event.accept(task));
+        deferredEvents.clear();
+        status = task.sampleStatus();
+        scope.schedulePeriodically(STATUS_INTERVAL_MILLIS, () -> status = task.sampleStatus());
+    }
+
+    private void postEvent(Consumer<RunningTask> event) {
+        scope.execute(() -> {
+            if (running == null) {
+                deferredEvents.add(event);
+            } else {
+                event.accept(running);
+            }
+        });
+    }
+}

@@ -1,0 +1,48 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.environment.Scope;
+import java.util.Map;
+
+/** What the parts of one task share. */
+record TaskContext(
+        TaskId id,
+        DataflowEntry dataflow,
+        Generation generation,
+        TaskHost host,
+        Scope scope,
+        Map<TaskMetric, Long> metrics) {
+    static final int SEQUENCER_TASK = 0;
+
+    int getTaskCount() {
+        return generation.tasks().size();
+    }
+
+    TaskSettings getSettings() {
+        return host.getSettings();
+    }
+
+    /** Returns the checkpoint from which this generation starts. */
+    Checkpoint getCheckpoint() {
+        return generation.recovery().checkpoint();
+    }
+
+    void sendMessage(int receiver, TaskMessage message) {
+        if (receiver != id.index()) {
+            addToMetric(TaskMetric.EXCHANGE_MESSAGES, 1);
+        }
+        host.sendMessage(generation.tasks().get(receiver).address(), id.withIndex(receiver), id.index(), message);
+    }
+
+    void broadcastMessage(TaskMessage message) {
+        for (int receiver = 0; receiver < getTaskCount(); receiver++) {
+            sendMessage(receiver, message);
+        }
+    }
+
+    void addToMetric(TaskMetric metric, long amount) {
+        metrics.merge(metric, amount, Long::sum);
+    }
+}

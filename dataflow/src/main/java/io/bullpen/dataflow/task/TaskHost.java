@@ -1,0 +1,26 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.environment.log.LogService;
+import java.util.concurrent.CompletableFuture;
+
+/** What a worker provides to its tasks. Any task's thread may call it. */
+public interface TaskHost {
+    LogService getLog();
+
+    Namespace getNamespace();
+
+    TaskSettings getSettings();
+
+    PlanCache getPlanCache();
+
+    /** Returns a catalog with every transaction that was acknowledged before the call. */
+    CompletableFuture<Catalog> readLatestCatalog();
+
+    /** Delivers messages between two tasks in order, unless the link fails. */
+    void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message);
+
+    /** Reports that the task has stopped. */
+    void reportFailure(TaskId task, Throwable failure);
+}

@@ -1,0 +1,46 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.TaskGraph;
+import java.util.List;
+
+/** A message between two tasks of one generation. Steps are numbered from 1. */
+public sealed interface TaskMessage {
+    /** Asks a task that started before the sequencer to repeat its {@link Progress}. */
+    record ProgressRequest() implements TaskMessage {}
+
+    /**
+     * Tells the sequencer what a task can do next.
+     *
+     * @param announcedStep the last step that {@code limit} takes into account
+     * @param limit the furthest end of the next step
+     * @param backlogged true if the row budget, not a watermark, determines {@code limit}
+     * @param creditedStep the last step for which the task holds no more than its share of memory
+     * @param stepBytes the larger of the bytes that the task sent and received in that step
+     */
+    record Progress(long announcedStep, Position limit, boolean backlogged, long creditedStep, long stepBytes)
+            implements TaskMessage {}
+
+    /**
+     * Announces a step.
+     *
+     * @param catalogVersion the catalog version that a task must have before it runs the step
+     * @param nextRowBudget the rows per reader for the step after this one
+     */
+    record StepStart(
+            long step, Position end, long catalogVersion, boolean checkpoint, boolean planChange, int nextRowBudget)
+            implements TaskMessage {}
+
+    /** Carries one task's input for a stage. */
+    record StageInput(long step, int stage, ByteSlice rows) implements TaskMessage {}
+
+    /** Carries one task's encoded rows for the outputs that the receiver writes. */
+    record SinkInput(long step, List<TaskGraph.OutputChunk> chunks) implements TaskMessage {}
+
+    /** Reports that a task's state is durable, and its output committed, up to the open checkpoint. */
+    record CheckpointPart(List<SourcePoint> replayPoints, List<Checkpoint.StateFile> stateFiles)
+            implements TaskMessage {}
+}

@@ -1,0 +1,48 @@
+package io.bullpen.dataflow.task;
+
+import java.nio.file.Path;
+
+/**
+ * The limits and intervals of a task. None of them affects results.
+ *
+ * @param stepIntervalMillis the least time between steps when there is no backlog; it trades latency for batch size
+ * @param maxStepRows the rows that one reader releases in a step, approximately
+ * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
+ * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
+ * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
+ * @param chainLength the number of checkpoints over which all operators write a full snapshot
+ */
+public record TaskSettings(
+        int stepIntervalMillis,
+        int checkpointIntervalMillis,
+        int maxStepRows,
+        long maxStepBytes,
+        long maxBufferedBytes,
+        int maxFetchBytes,
+        int chainLength,
+        Path spillDirectory) {
+    /** Returns the defaults for a task that may use {@code heapBytes} in all. */
+    public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
+        return new TaskSettings(
+                100,
+                5000,
+                Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
+                Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
+                Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
+                Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
+                12,
+                spillDirectory);
+    }
+
+    public TaskSettings withIntervals(int newStepIntervalMillis, int newCheckpointIntervalMillis) {
+        return new TaskSettings(
+                newStepIntervalMillis,
+                newCheckpointIntervalMillis,
+                maxStepRows,
+                maxStepBytes,
+                maxBufferedBytes,
+                maxFetchBytes,
+                chainLength,
+                spillDirectory);
+    }
+}

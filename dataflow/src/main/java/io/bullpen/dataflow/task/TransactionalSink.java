@@ -1,0 +1,144 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Commits whole steps and side outputs, each time together with the position that they reach. What arrives during one
+ * commit forms the next transaction.
+ */
+final class TransactionalSink {
+    private final TaskContext context;
+    private final LogWriter writer;
+    private final Runnable commitListener;
+    private final Map<Integer, String> topicsByQuery = new HashMap<>();
+    private final Map<Integer, Long> sideOutputOffsets = new TreeMap<>();
+    private final Map<Integer, Long> committedRowCounts = new TreeMap<>();
+    private Transaction next = new Transaction();
+    private Position position;
+    private Position committedPosition;
+    private long uncommittedBytes;
+    private boolean committing;
+
+    private static final class Transaction {
+        final List<RecordChunk> chunks = new ArrayList<>();
+        final List<TaskGraph.OutputChunk> results = new ArrayList<>();
+        final CompletableFuture<Void> committed = new CompletableFuture<>();
+        long byteCount;
+        int stepCount;
+    }
+
+    TransactionalSink(TaskContext context, LogWriter writer, Runnable commitListener) {
+        this.context = context;
+        this.writer = writer;
+        this.commitListener = commitListener;
+        position = context.getCheckpoint().position();
+        committedPosition = position;
+    }
+
+    void onCatalog(Catalog catalog) {
+        topicsByQuery.clear();
+        catalog.queries().forEach((id, entry) -> topicsByQuery.put(id, entry.topic()));
+        committedRowCounts.keySet().retainAll(topicsByQuery.keySet());
+    }
+
+    /** Adds all of this writer's rows of the step that ends at {@code end}. The future completes on the task's thread. */
+    CompletableFuture<Void> addStep(Position end, List<TaskGraph.OutputChunk> chunks) {
+        for (TaskGraph.OutputChunk chunk : chunks) {
+            LogPartition partition = chunk.output() == StandingQuery.ERROR_OUTPUT
+                    ? context.host().getNamespace().getErrorPartition()
+                    : new LogPartition(Objects.requireNonNull(topicsByQuery.get(chunk.queryId())), chunk.output());
+            addChunk(new RecordChunk(partition, chunk.records()));
+        }
+        next.results.addAll(chunks);
+        next.stepCount++;
+        position = end;
+        return next.committed;
+    }
+
+    /** Adds the late or rejected record for {@code sourceOffset}. Offsets of one partition increase. */
+    void addSideOutput(int sourcePartition, long sourceOffset, RecordChunk record) {
+        addChunk(record);
+        sideOutputOffsets.put(sourcePartition, sourceOffset + 1);
+    }
+
+    /** Commits what has been added, now or after the commit in flight. */
+    void flush() {
+        if (committing || (next.chunks.isEmpty() && next.stepCount == 0)) {
+            return;
+        }
+        Transaction transaction = next;
+        Position end = position;
+        next = new Transaction();
+        if (transaction.chunks.isEmpty()) {
+            // A replay of steps without rows yields no rows either, so their position need not be stored.
+            finishCommit(transaction, end);
+            return;
+        }
+        TaskId id = context.id();
+        PositionLog.Progress progress =
+                new PositionLog.WriterProgress(id.generation(), id.index(), end, sideOutputOffsets);
+        transaction.chunks.add(PositionLog.encodeProgress(context.host().getNamespace(), id.dataflowId(), progress));
+        committing = true;
+        long startMillis = context.scope().getElapsedMillis();
+        context.scope().whenDone(writer.commit(transaction.chunks), _ -> {
+            committing = false;
+            context.addToMetric(TaskMetric.COMMITS, 1);
+            context.metrics().put(TaskMetric.LAST_COMMIT_MILLIS, context.scope().getElapsedMillis() - startMillis);
+            finishCommit(transaction, end);
+            flush();
+        });
+    }
+
+    /** Returns true while the task must neither return step credits nor fetch. */
+    boolean isFull() {
+        return uncommittedBytes > 2 * context.getSettings().maxStepBytes();
+    }
+
+    long getUncommittedBytes() {
+        return uncommittedBytes;
+    }
+
+    Position getCommittedPosition() {
+        return committedPosition;
+    }
+
+    Map<Integer, Long> copyCommittedRowCounts() {
+        return new TreeMap<>(committedRowCounts);
+    }
+
+    private void addChunk(RecordChunk chunk) {
+        next.chunks.add(chunk);
+        next.byteCount += chunk.records().length();
+        uncommittedBytes += chunk.records().length();
+    }
+
+    private void finishCommit(Transaction transaction, Position end) {
+        committedPosition = end;
+        uncommittedBytes -= transaction.byteCount;
+        context.addToMetric(TaskMetric.OUTPUT_BYTES, transaction.byteCount);
+        for (TaskGraph.OutputChunk chunk : transaction.results) {
+            if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
+                context.addToMetric(TaskMetric.ERROR_ROWS, chunk.rowCount());
+            } else {
+                context.addToMetric(TaskMetric.OUTPUT_ROWS, chunk.rowCount());
+                committedRowCounts.merge(chunk.queryId(), (long) chunk.rowCount(), Long::sum);
+            }
+        }
+        transaction.committed.complete(null);
+        commitListener.run();
+    }
+}

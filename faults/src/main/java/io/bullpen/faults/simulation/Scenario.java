@@ -1,0 +1,171 @@
+package io.bullpen.faults.simulation;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.reference.verification.OutputVerifier;
+import io.bullpen.reference.verification.VerificationOptions;
+import io.bullpen.reference.verification.VerificationReport;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** One seeded run: a random cluster, feed, statements and faults, followed by a check of everything committed. */
+public final class Scenario {
+    private static final int DURATION_MILLIS = 20_000;
+    private static final int MAX_FAULT_MILLIS = 6000;
+    private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
+
+    private final Simulator simulator;
+    private final RandomGenerator random;
+    private final SimulatedCluster cluster;
+    private final SimulatedFeed feed;
+    private final SimulatedClient client;
+
+    /** What a successful run did. Equal seeds give equal summaries. */
+    public record Summary(long faultCount, long generationCount, long rowCount, long eventCount) {
+        public Summary add(Summary other) {
+            return new Summary(
+                    faultCount + other.faultCount,
+                    generationCount + other.generationCount,
+                    rowCount + other.rowCount,
+                    eventCount + other.eventCount);
+        }
+    }
+
+    private Scenario(long seed, Path spillDirectory) {
+        simulator = new Simulator(seed);
+        random = simulator.getRandom();
+        TaskSettings settings = new TaskSettings(
+                random.nextInt(50, 400),
+                random.nextInt(200, 4000),
+                1 << random.nextInt(1, 9),
+                1 << random.nextInt(8, 16),
+                random.nextInt(8) == 0 ? 256 : 1 << 20,
+                1 << random.nextInt(8, 14),
+                random.nextInt(1, 5),
+                spillDirectory);
+        cluster = new SimulatedCluster(simulator, settings);
+        feed = new SimulatedFeed(simulator, cluster.getLog());
+        client = new SimulatedClient(simulator, cluster);
+    }
+
+    /** Throws an {@link AssertionError} that names {@code seed} if a promise is broken. */
+    public static Summary runSeed(long seed, Path spillDirectory) {
+        try {
+            return new Scenario(seed, spillDirectory).run();
+        } catch (AssertionError | RuntimeException failure) {
+            throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    private Summary run() {
+        for (int index = random.nextInt(1, 4); index > 0; index--) {
+            cluster.startCoordinator("coordinator-" + index);
+        }
+        for (int index = random.nextInt(1, 5); index > 0; index--) {
+            cluster.startWorker("worker-" + index, random.nextInt(1, 3));
+        }
+        feed.scheduleRecords(random.nextInt(40), 1000);
+        simulator.runFor(2000);
+        client.createSchema();
+
+        feed.scheduleRecords(300, DURATION_MILLIS);
+        int faultCount = random.nextInt(12);
+        scheduleRandomly(faultCount, this::injectFault);
+        scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
+        simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
+
+        cluster.listNodes().forEach(cluster::restartNode);
+        advanceFinalWatermark();
+        VerificationReport report = awaitCompleteOutput();
+        Catalog catalog = readCatalog();
+        client.checkAcknowledgedStatements(catalog);
+        long generationCount = catalog.dataflows().values().stream()
+                .mapToLong(dataflow -> dataflow.proposeGeneration().number() - 1)
+                .sum();
+        return new Summary(faultCount, generationCount, report.rowCount(), simulator.getEventCount());
+    }
+
+    private void scheduleRandomly(int count, Runnable action) {
+        for (int index = 0; index < count; index++) {
+            simulator.schedule(random.nextInt(DURATION_MILLIS), action);
+        }
+    }
+
+    private void injectFault() {
+        List<String> nodes = cluster.listNodes();
+        String node = nodes.get(random.nextInt(nodes.size()));
+        SimulatedProcess process = cluster.getProcess(node);
+        SimulatedLog log = cluster.getLog();
+        int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
+        switch (random.nextInt(13)) {
+            case 0, 1 -> process.kill();
+            case 2 -> cluster.stopNode(node);
+            case 3 -> nodes.forEach(name -> cluster.getProcess(name).kill());
+            case 4 -> process.pause(durationMillis);
+            case 5 -> process.disconnectLog(durationMillis);
+            case 6 -> cluster.getNetwork().cutLink(node, nodes.get(random.nextInt(nodes.size())), durationMillis);
+            case 7 -> {
+                // A zombie: the leader does not hear it and it does not see the catalog, but it can still write.
+                nodes.stream()
+                        .filter(name -> name.startsWith("coordinator"))
+                        .forEach(name -> cluster.getNetwork().cutLink(node, name, durationMillis));
+                process.delayRequests(
+                        random.nextBoolean()
+                                ? Namespace.DEFAULT.getCatalogPartition().topic()
+                                : "bullpen.",
+                        durationMillis);
+            }
+            case 8 -> log.setFailureProbability(0.02);
+            case 9 -> log.setMaxMarkerDelayMillis(3000);
+            case 10 -> feed.pausePartition(durationMillis);
+            case 11 -> feed.addPartition();
+            default -> cluster.startWorker("worker-added-" + nodes.size(), 1);
+        }
+        simulator.schedule(durationMillis, () -> {
+            nodes.forEach(cluster::restartNode);
+            log.setFailureProbability(0);
+        });
+    }
+
+    private void advanceFinalWatermark() {
+        long deadlineMillis = simulator.getElapsedMillis() + RECOVERY_TIMEOUT_MILLIS;
+        while (simulator.getElapsedMillis() < deadlineMillis) {
+            CompletableFuture<?> statement = client.advanceWatermark(60_000);
+            if (simulator.runUntil(statement::isDone, RECOVERY_TIMEOUT_MILLIS)
+                    && !statement.isCompletedExceptionally()) {
+                return;
+            }
+            simulator.runFor(1000);
+        }
+        throw new AssertionError("the cluster accepts no statement after the faults have ended");
+    }
+
+    private VerificationReport awaitCompleteOutput() {
+        for (int waitMillis = 1000; ; waitMillis *= 2) {
+            simulator.runFor(waitMillis);
+            VerificationReport report = OutputVerifier.verifyRecords(
+                    new SimulatedStore(cluster.getLog()),
+                    readCatalog(),
+                    Namespace.DEFAULT,
+                    VerificationOptions.IN_MEMORY);
+            if (report.differences().isEmpty()) {
+                return report;
+            }
+            if (2 * waitMillis > RECOVERY_TIMEOUT_MILLIS) {
+                throw new AssertionError(report.differences().getFirst());
+            }
+        }
+    }
+
+    private Catalog readCatalog() {
+        return simulator.awaitResult(
+                CatalogLog.readCatalog(cluster.getLog().connect(new SimulatedProcess(simulator)), Namespace.DEFAULT));
+    }
+}

@@ -1,0 +1,140 @@
+package io.bullpen.faults.simulation;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.session.rows.RowEdit;
+import io.bullpen.simulation.Simulator;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Issues random statements, and remembers what the cluster has acknowledged. */
+final class SimulatedClient {
+    private static final String TUMBLE = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '2' SECOND))";
+    private static final String HOP =
+            "TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND))";
+    private static final List<String> QUERIES = List.of(
+            "SELECT name, event_time, AVG(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS v FROM events",
+            "SELECT name, event_time, MAX(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 40 PRECEDING) AS v FROM events WHERE amount < 8",
+            "SELECT event_time, SUM(100 / amount) OVER (ORDER BY event_time ROWS 5 PRECEDING) AS v FROM events",
+            "SELECT e.name, event_time, category FROM events e JOIN names n ON e.name = n.name WHERE amount > 4",
+            "SELECT name, window_end, FIRST_VALUE(amount) AS f, COUNT(*) AS c FROM " + TUMBLE
+                    + " GROUP BY name, window_start, window_end",
+            "SELECT category, window_end, SUM(amount) AS s FROM " + HOP
+                    + " e JOIN names n ON e.name = n.name GROUP BY category, window_start, window_end");
+
+    private final Simulator simulator;
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final Map<String, String> droppableQueries = new LinkedHashMap<>();
+    private final Set<String> droppedQueries = new TreeSet<>();
+    private int queryCount;
+
+    SimulatedClient(Simulator simulator, SimulatedCluster cluster) {
+        this.simulator = simulator;
+        this.cluster = cluster;
+        random = simulator.getRandom();
+    }
+
+    /** Creates the tables and one query that is never dropped. Requires a leader and no faults. */
+    void createSchema() {
+        simulator.awaitResult(cluster.executeStatement("""
+                CREATE TABLE events (name VARCHAR NOT NULL, amount BIGINT, event_time TIMESTAMP(3) NOT NULL,
+                  WATERMARK FOR event_time AS event_time - INTERVAL '%s' SECOND)
+                WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json')
+                """.formatted(random.nextInt(4) == 0 ? "4" : "0.5")));
+        simulator.awaitResult(
+                cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
+        simulator.awaitResult(reloadReferenceTable());
+        simulator.awaitResult(
+                cluster.executeStatement("CREATE QUERY permanent" + drawOptions() + " AS " + drawQuery()));
+    }
+
+    void issueStatement() {
+        int choice = random.nextInt(10);
+        if (choice < 2) {
+            expectAnswer(reloadReferenceTable(), () -> {});
+        } else if (choice == 2) {
+            expectAnswer(advanceWatermark(-random.nextInt(500)), () -> {});
+        } else if (choice == 3 && !droppableQueries.isEmpty()) {
+            String name = droppableQueries.keySet().iterator().next();
+            droppableQueries.remove(name);
+            expectAnswer(cluster.executeStatement("DROP QUERY " + name), () -> droppedQueries.add(name));
+        } else if (choice == 4 && !droppableQueries.isEmpty()) {
+            Map.Entry<String, String> query =
+                    droppableQueries.entrySet().iterator().next();
+            String replacement = query.getValue().replace("(amount)", "(amount + 1)");
+            expectAnswer(
+                    cluster.executeStatement("CREATE OR REPLACE QUERY " + query.getKey() + " AS " + replacement),
+                    () -> {});
+        } else {
+            String name = "query_" + queryCount++;
+            String query = drawQuery();
+            expectAnswer(
+                    cluster.executeStatement("CREATE QUERY " + name + drawOptions() + " AS " + query),
+                    () -> droppableQueries.put(name, query));
+        }
+    }
+
+    CompletableFuture<?> advanceWatermark(long offsetMillis) {
+        String time = Instant.ofEpochMilli(simulator.getEpochMillis() + offsetMillis)
+                .toString()
+                .replace('T', ' ')
+                .replace("Z", "");
+        return cluster.executeStatement("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '" + time + "' FORCE");
+    }
+
+    void checkAcknowledgedStatements(Catalog catalog) {
+        Set<String> current = catalog.queries().values().stream()
+                .filter(entry -> entry.endNanos() == QueryEntry.NO_END)
+                .map(entry -> entry.query().name())
+                .collect(Collectors.toSet());
+        if (!current.containsAll(droppableQueries.keySet()) || !Collections.disjoint(current, droppedQueries)) {
+            throw new AssertionError("the catalog has queries %s, but %s were created and %s dropped"
+                    .formatted(current, droppableQueries.keySet(), droppedQueries));
+        }
+    }
+
+    private String drawQuery() {
+        return QUERIES.get(random.nextInt(QUERIES.size()));
+    }
+
+    private String drawOptions() {
+        return " WITH ('start' = '%s', 'partitions' = '%d')"
+                .formatted(random.nextInt(5) == 0 ? "earliest" : "latest", random.nextInt(1, 4));
+    }
+
+    private CompletableFuture<?> reloadReferenceTable() {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (int key = 0; key < SimulatedFeed.KEY_COUNT - 1; key++) {
+            rows.add(List.of("k" + key, "c" + random.nextInt(3)));
+        }
+        return cluster.editCatalog(editor -> editor.editRows("names", _ -> RowEdit.of(true, List.of(), rows), _ -> {}));
+    }
+
+    /** A fault may make a statement fail, but only with an error that is meant for users. */
+    private void expectAnswer(CompletableFuture<?> statement, Runnable onAcknowledged) {
+        var _ = statement.whenComplete((_, failure) -> {
+            Throwable cause = failure == null ? null : Scope.unwrapFailure(failure);
+            if (cause == null) {
+                onAcknowledged.run();
+            } else if (!(cause instanceof QueryException || cause instanceof LogException)) {
+                simulator.schedule(0, () -> {
+                    throw new AssertionError("a statement failed with an internal error", cause);
+                });
+            }
+        });
+    }
+}

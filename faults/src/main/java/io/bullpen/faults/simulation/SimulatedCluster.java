@@ -1,0 +1,156 @@
+package io.bullpen.faults.simulation;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.Coordinator;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.worker.Worker;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.session.change.CatalogEditor;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedNetwork;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Coordinators and workers on one simulator. A node's name is also its address. */
+public final class SimulatedCluster {
+    private final Simulator simulator;
+    private final SimulatedLog log;
+    private final SimulatedNetwork network;
+    private final TaskSettings settings;
+    private final SortedMap<String, SimulatedProcess> processes = new TreeMap<>();
+    private final SortedMap<String, CoordinatorNode> coordinators = new TreeMap<>();
+    private final SortedMap<String, Worker> workers = new TreeMap<>();
+
+    private record CoordinatorNode(Coordinator coordinator, CatalogEditor editor) {}
+
+    public SimulatedCluster(Simulator simulator, TaskSettings settings) {
+        this.simulator = simulator;
+        this.settings = settings;
+        log = new SimulatedLog(simulator);
+        network = new SimulatedNetwork(simulator);
+    }
+
+    public SimulatedLog getLog() {
+        return log;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public List<String> listNodes() {
+        return List.copyOf(processes.keySet());
+    }
+
+    public SimulatedProcess getProcess(String name) {
+        return Objects.requireNonNull(processes.get(name), name);
+    }
+
+    public void startCoordinator(String name) {
+        NodeEnvironment environment = replaceProcess(name);
+        Coordinator coordinator = new Coordinator(name, name, environment);
+        InstantSource clock = () -> Instant.ofEpochMilli(simulator.getEpochMillis());
+        CatalogEditor editor = new CatalogEditor(
+                coordinator,
+                environment.log(),
+                Namespace.DEFAULT,
+                clock,
+                getProcess(name).createThread());
+        coordinators.put(name, new CoordinatorNode(coordinator, editor));
+        coordinator.start();
+    }
+
+    public void startWorker(String name, int threadCount) {
+        NodeEnvironment environment = replaceProcess(name);
+        Worker worker = new Worker(
+                name,
+                environment,
+                Stream.generate(getProcess(name)::createThread)
+                        .limit(threadCount)
+                        .toList(),
+                settings);
+        workers.put(name, worker);
+        worker.start();
+    }
+
+    /** Starts a node again if it is not running. A worker may return with another number of threads. */
+    public void restartNode(String name) {
+        if (getProcess(name).isAlive()) {
+            return;
+        }
+        if (coordinators.containsKey(name)) {
+            startCoordinator(name);
+        } else {
+            startWorker(name, simulator.getRandom().nextInt(1, 3));
+        }
+    }
+
+    /** Stops a node as SIGTERM does. */
+    public void stopNode(String name) {
+        SimulatedProcess process = getProcess(name);
+        Worker worker = workers.get(name);
+        var _ = (worker == null ? CompletableFuture.allOf() : worker.drainTasks()).thenRun(process::kill);
+    }
+
+    /** Returns a running coordinator that considers itself the leader. */
+    public Optional<Coordinator> findLeader() {
+        return findLeaderNode().map(CoordinatorNode::coordinator);
+    }
+
+    /** Runs {@code action} on the leader, or fails if there is none. */
+    public CompletableFuture<?> editCatalog(Function<CatalogEditor, CompletableFuture<?>> action) {
+        return findLeaderNode()
+                .map(CoordinatorNode::editor)
+                .<CompletableFuture<?>>map(action)
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        new QueryException(SqlState.CANNOT_CONNECT_NOW, "there is no leader")));
+    }
+
+    public CompletableFuture<?> executeStatement(String sql) {
+        Statement statement = StatementParser.parseStatement(SqlText.of(sql));
+        return editCatalog(editor -> switch (statement) {
+            case Statement.CreateTable table -> editor.createTable(table, _ -> {});
+            case Statement.CreateQuery query -> editor.createQuery(query, "simulation", _ -> {});
+            case Statement.Drop drop -> editor.dropQuery(drop, _ -> {});
+            case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
+            default -> throw new IllegalArgumentException("the simulation cannot execute " + sql);
+        });
+    }
+
+    private Optional<CoordinatorNode> findLeaderNode() {
+        return coordinators.entrySet().stream()
+                .filter(entry -> getProcess(entry.getKey()).isAlive()
+                        && entry.getValue().coordinator().isLeader())
+                .map(Map.Entry::getValue)
+                .findFirst();
+    }
+
+    private NodeEnvironment replaceProcess(String name) {
+        SimulatedProcess process = new SimulatedProcess(simulator);
+        processes.put(name, process);
+        return new NodeEnvironment(
+                process.createThread(),
+                network.createTransport(process, name),
+                log.connect(process),
+                Namespace.DEFAULT,
+                failure -> {
+                    throw new AssertionError("node " + name + " failed", failure);
+                });
+    }
+}

@@ -1,0 +1,72 @@
+package io.bullpen.faults.simulation;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.Simulator;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Appends a small JSON feed with a frequent key, ties, disorder, late and invalid records, heartbeats and pauses. */
+final class SimulatedFeed {
+    static final String TOPIC = "events";
+    static final int KEY_COUNT = 8;
+
+    private final Simulator simulator;
+    private final SimulatedLog log;
+    private final RandomGenerator random;
+    private final int timeResolutionMillis;
+    private final List<Long> pausedUntilMillis = new ArrayList<>();
+
+    SimulatedFeed(Simulator simulator, SimulatedLog log) {
+        this.simulator = simulator;
+        this.log = log;
+        random = simulator.getRandom();
+        timeResolutionMillis = random.nextBoolean() ? 1 : 500;
+        for (int count = random.nextInt(1, 6); count > 0; count--) {
+            addPartition();
+        }
+    }
+
+    void addPartition() {
+        pausedUntilMillis.add(0L);
+        log.ensureTopic(TOPIC, pausedUntilMillis.size());
+    }
+
+    void pausePartition(long durationMillis) {
+        pausedUntilMillis.set(random.nextInt(pausedUntilMillis.size()), simulator.getElapsedMillis() + durationMillis);
+    }
+
+    void scheduleRecords(int recordCount, int durationMillis) {
+        for (int index = 0; index < recordCount; index++) {
+            simulator.schedule(random.nextInt(durationMillis), this::appendRecord);
+        }
+    }
+
+    private void appendRecord() {
+        LogPartition partition = new LogPartition(TOPIC, random.nextInt(pausedUntilMillis.size()));
+        if (simulator.getElapsedMillis() < pausedUntilMillis.get(partition.index())) {
+            return;
+        }
+        long timeMillis = simulator.getEpochMillis()
+                - (random.nextInt(20) == 0 ? random.nextInt(-1000, 3000) : random.nextInt(300));
+        Instant time = Instant.ofEpochMilli(timeMillis - timeMillis % timeResolutionMillis);
+        int key = random.nextBoolean() ? 0 : random.nextInt(KEY_COUNT);
+        String amount = random.nextInt(10) == 0 ? "null" : Integer.toString(random.nextInt(10));
+        String row = "{\"name\":\"k" + key + "\",\"amount\":" + amount + ",\"event_time\":\"" + time + "\"}";
+        switch (random.nextInt(30)) {
+            case 0 -> log.appendRecord(partition, null, ByteSlice.ofUtf8(row.substring(1)), Map.of());
+            case 1 ->
+                log.appendRecord(
+                        partition,
+                        null,
+                        null,
+                        Map.of(RecordClassifier.HEARTBEAT_HEADER, ByteSlice.ofUtf8(time.toString())));
+            default -> log.appendRecord(partition, null, ByteSlice.ofUtf8(row), Map.of());
+        }
+    }
+}
