@@ -24,6 +24,7 @@
     <module>cluster</module>
     <module>session</module>
     <module>pgwire</module>
+    <module>fixtures</module>
     <module>reference</module>
     <module>generator</module>
     <module>benchmark</module>
@@ -140,6 +141,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-pgwire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-fixtures</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-sql</artifactId>
+      <artifactId>bullpen-fixtures</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

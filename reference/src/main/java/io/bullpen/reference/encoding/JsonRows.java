@@ -22,13 +22,16 @@ import org.jspecify.annotations.Nullable;
 /** Rows as JSON objects. */
 final class JsonRows {
     private static final JsonFactory FACTORY = new JsonFactory();
+    private static final int MAX_DIGIT_COUNT = FACTORY.streamReadConstraints().getMaxNumberLength();
     private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?");
     private static final long END_OF_1970_NANOS = Duration.ofDays(365).toNanos();
 
     private record Field(JsonToken token, String text) {
         boolean isNumber() {
-            return token.isNumeric() || NUMBER.matcher(text).matches();
+            return token.isNumeric()
+                    || (NUMBER.matcher(text).matches()
+                            && text.chars().filter(Character::isDigit).count() <= MAX_DIGIT_COUNT);
         }
     }
 
