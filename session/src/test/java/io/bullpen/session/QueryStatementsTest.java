@@ -147,6 +147,7 @@ class QueryStatementsTest extends SessionFixture {
     void refusesDuplicateNameAndRecreatedSourceTopic() throws Exception {
         createQuery("q", "latest");
         assertFails("CREATE QUERY q AS SELECT symbol FROM trades", SqlState.DUPLICATE_OBJECT, "already exists");
+        execute("DROP QUERY q");
         topics.deleteTopic("trades");
         topics.ensureTopic("trades", 2);
         assertFails(

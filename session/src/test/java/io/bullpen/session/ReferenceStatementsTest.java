@@ -66,6 +66,16 @@ class ReferenceStatementsTest extends SessionFixture {
     }
 
     @Test
+    void refusesToReplaceRowsWithAnEmptyFile() throws Exception {
+        execute("INSERT INTO symbols VALUES ('A', 'x', 1)");
+        assertThatThrownBy(() -> copyData("COPY symbols FROM STDIN WITH (FORMAT csv, REPLACE)", ""))
+                .hasMessageContaining("use TRUNCATE");
+        assertThat(queryRows(SELECT_ALL)).hasSize(1);
+        execute("TRUNCATE symbols");
+        assertThat(queryRows(SELECT_ALL)).isEmpty();
+    }
+
+    @Test
     void insertsUpdatesAndDeletes() throws Exception {
         execute("INSERT INTO symbols (lot, symbol) VALUES (1, 'A'), (2, 'B'), (3, 'C')");
         assertThat(execute("UPDATE symbols SET lot = lot * 10, sector = LOWER(symbol) WHERE lot > 1"))

@@ -71,12 +71,25 @@ final class QueryCreation {
 
     private CompletableFuture<Catalog> startQuery(StreamTail tail) {
         Long startNanos = draft.options().startNanos();
+        Optional<DataflowEntry> primary =
+                Dataflows.findPrimary(context.catalog(), stream.table().name());
+        primary.ifPresent(Dataflows::checkHealthy);
+        if (startNanos == null && primary.isPresent()) {
+            // Scripts take this path hundreds of times, so its two slow steps overlap.
+            return tail.boundLatestNanos(stream, context.getNowNanos())
+                    .thenCombine(createResultTopic(), (latestNanos, _) -> latestNanos)
+                    .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
+        }
         return context.log()
                 .describeTopic(stream.table().topic())
                 .thenAccept(this::checkSourceTopic)
-                .thenCompose(_ -> OutputTopics.createEmptyTopic(
-                        context, topic, draft.partitionCount(), draft.options().retentionMillis()))
-                .thenCompose(_ -> startNanos == null ? startAtLatest(tail) : startAtTime(startNanos));
+                .thenCompose(_ -> createResultTopic())
+                .thenCompose(_ -> startNanos == null ? startFromTail(tail) : startAtTime(startNanos));
+    }
+
+    private CompletableFuture<Void> createResultTopic() {
+        return OutputTopics.createEmptyTopic(
+                context, topic, draft.partitionCount(), draft.options().retentionMillis());
     }
 
     private void checkSourceTopic(Optional<TopicDescription> description) {
@@ -88,14 +101,7 @@ final class QueryCreation {
         }
     }
 
-    private CompletableFuture<Catalog> startAtLatest(StreamTail tail) {
-        Optional<DataflowEntry> primary =
-                Dataflows.findPrimary(context.catalog(), stream.table().name());
-        if (primary.isPresent()) {
-            Dataflows.checkHealthy(primary.get());
-            return tail.boundLatestNanos(stream, context.getNowNanos())
-                    .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
-        }
+    private CompletableFuture<Catalog> startFromTail(StreamTail tail) {
         return tail.scanLatestNanos(stream, context.getNowNanos())
                 .thenApply(CutTimes::roundUpToSecond)
                 .thenCompose(startNanos -> startNanos == Long.MIN_VALUE

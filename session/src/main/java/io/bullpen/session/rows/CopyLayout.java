@@ -88,10 +88,11 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
                 .map(delimiter -> "use the options (FORMAT csv, DELIMITER %s)"
                         .formatted(delimiter.equals("\t") ? "E'\\t'" : "'" + delimiter + "'"))
                 .findFirst()
-                .orElse("remove titles and comments, and quote values that contain the delimiter");
+                .orElse("add missing fields, remove titles and comments, or quote values that contain the delimiter");
         throw new QueryException(
                 SqlState.BAD_COPY_FILE_FORMAT,
-                "expected %d fields but found %d; %s".formatted(fieldCount, fields.size(), correction));
+                "expected %d fields but found %d for the columns %s; %s"
+                        .formatted(fieldCount, fields.size(), ColumnLists.formatNames(columns), correction));
     }
 
     private static @Nullable Object parseField(@Nullable String field, Column column) {

@@ -63,7 +63,12 @@ public final class CopyReader {
                     lineNumber,
                     "a quote or escape is not closed, or text follows a closing quote; check the quotes and the option DELIMITER");
         }
-        return edit.build();
+        RowEdit result = edit.build();
+        if (result.truncate() && result.getRowCount() == 0) {
+            throw createError(
+                    SqlState.BAD_COPY_FILE_FORMAT, lineNumber, "the data has no rows; use TRUNCATE to empty the table");
+        }
+        return result;
     }
 
     private void addRecord(List<@Nullable String> fields) {
