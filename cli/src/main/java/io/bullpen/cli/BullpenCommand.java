@@ -3,6 +3,8 @@ package io.bullpen.cli;
 import io.bullpen.cli.client.SqlCommand;
 import io.bullpen.cli.generate.GenerateCommand;
 import io.bullpen.cli.node.BrokerCommand;
+import io.bullpen.cli.node.CoordinatorCommand;
+import io.bullpen.cli.node.WorkerCommand;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.sql.lexer.Intervals;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             VerifyCommand.class,
             ReferenceCommand.class,
+            CoordinatorCommand.class,
+            WorkerCommand.class,
             BrokerCommand.class
         })
 public final class BullpenCommand {

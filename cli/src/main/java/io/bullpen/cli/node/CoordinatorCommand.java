@@ -1,0 +1,71 @@
+package io.bullpen.cli.node;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.bullpen.cli.CommandException;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.coordinator.Coordinator;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.pgwire.PgServer;
+import io.bullpen.session.SqlEngine;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.time.InstantSource;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a coordinator with its SQL and HTTP servers. */
+@Command(name = "coordinator", description = "Run a coordinator in the foreground.")
+public final class CoordinatorCommand implements Callable<Integer> {
+    @Mixin
+    private NodeLifecycle lifecycle = new NodeLifecycle();
+
+    @Mixin
+    private EngineNodeOptions node = new EngineNodeOptions();
+
+    @Option(names = "--sql-port", paramLabel = "PORT", description = "The port for PostgreSQL clients.")
+    private int sqlPort = 7400;
+
+    @Option(names = "--http-port", paramLabel = "PORT", description = "The port for HTTP.")
+    private int httpPort = 7401;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (sqlPort == 0) {
+            throw new CommandException("--sql-port is 0; choose a fixed port, because standbys forward clients to it");
+        }
+        String host = lifecycle.getHost();
+        lifecycle.prepareProcess(sqlPort, httpPort, node.getPort());
+        NodeEnvironment environment = node.openEnvironment(host);
+        String id = node.resolveId(environment);
+        Coordinator coordinator = new Coordinator(id, host + ":" + sqlPort, environment);
+        SqlEngine engine =
+                new SqlEngine(coordinator, environment.log(), environment.namespace(), InstantSource.system());
+        PgServer sqlServer = PgServer.start(new InetSocketAddress(host, sqlPort), engine);
+        startHttpServer(new InetSocketAddress(host, httpPort), coordinator);
+        coordinator.start();
+        return lifecycle.runUntilSignal("coordinator %s with SQL on %s:%d".formatted(id, host, sqlPort), () -> {
+            sqlServer.close();
+            coordinator.close();
+        });
+    }
+
+    private static void startHttpServer(InetSocketAddress address, ClusterControl control) throws IOException {
+        HttpServer server = HttpServer.create(address, 0, HealthReport.PATH, exchange -> sendHealth(exchange, control));
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.start();
+    }
+
+    private static void sendHealth(HttpExchange exchange, ClusterControl control) throws IOException {
+        try (exchange) {
+            byte[] body = HealthReport.of(control).encodeJson();
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

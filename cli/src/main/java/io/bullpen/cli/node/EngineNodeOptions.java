@@ -1,0 +1,53 @@
+package io.bullpen.cli.node;
+
+import io.bullpen.cli.KafkaOptions;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.environment.ThreadScheduler;
+import io.bullpen.environment.Transport;
+import io.bullpen.exchange.transport.NettyTransport;
+import io.bullpen.exchange.transport.TransportSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options from which a coordinator or a worker builds its environment. */
+final class EngineNodeOptions {
+    @Mixin
+    private KafkaOptions kafka = new KafkaOptions();
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "A name that is unique in the cluster. Default: host:port.")
+    private @Nullable String id;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "The port for other nodes, or 0 for any free port.")
+    private int port;
+
+    int getPort() {
+        return port;
+    }
+
+    Path getDataDirectory() {
+        return kafka.getDataDirectory();
+    }
+
+    String resolveId(NodeEnvironment environment) {
+        return Objects.requireNonNullElse(id, environment.transport().getAddress());
+    }
+
+    /** Opens resources that last as long as the process. */
+    NodeEnvironment openEnvironment(String host) throws IOException, InterruptedException {
+        Transport transport = new NettyTransport(TransportSettings.of(host, port, host));
+        return new NodeEnvironment(
+                new ThreadScheduler("control"),
+                transport,
+                kafka.connectLog(Map.of()),
+                kafka.getNamespace(),
+                NodeLifecycle::exitOnFailure);
+    }
+}

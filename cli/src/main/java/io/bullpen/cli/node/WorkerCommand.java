@@ -1,0 +1,70 @@
+package io.bullpen.cli.node;
+
+import io.bullpen.cli.CommandException;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.worker.Worker;
+import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.environment.ThreadScheduler;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a worker. */
+@Command(
+        name = "worker",
+        description = "Run a worker in the foreground. On SIGTERM it hands over its tasks, then exits.")
+public final class WorkerCommand implements Callable<Integer> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCommand.class);
+    private static final int DRAIN_TIMEOUT_SECONDS = 10;
+
+    @Mixin
+    private NodeLifecycle lifecycle = new NodeLifecycle();
+
+    @Mixin
+    private EngineNodeOptions node = new EngineNodeOptions();
+
+    @Option(names = "--threads", paramLabel = "N", description = "Task threads.")
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (threadCount < 1) {
+            throw new CommandException("--threads is %d; use at least 1".formatted(threadCount));
+        }
+        lifecycle.prepareProcess(node.getPort());
+        NodeEnvironment environment = node.openEnvironment(lifecycle.getHost());
+        List<ThreadScheduler> taskThreads = IntStream.range(0, threadCount)
+                .mapToObj(index -> new ThreadScheduler("task-" + index))
+                .toList();
+        TaskSettings settings = TaskSettings.forHeap(
+                Runtime.getRuntime().maxMemory() / threadCount,
+                node.getDataDirectory().resolve("spill"));
+        String id = node.resolveId(environment);
+        Worker worker = new Worker(id, environment, taskThreads, settings);
+        worker.start();
+        return lifecycle.runUntilSignal(
+                "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));
+    }
+
+    private static void drainWorker(Worker worker) {
+        try {
+            worker.drainTasks()
+                    .orTimeout(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+            LOGGER.info("Handed over all tasks");
+        } catch (CompletionException _) {
+            LOGGER.warn(
+                    "No handover within {} s; the tasks will recover from their last checkpoint",
+                    DRAIN_TIMEOUT_SECONDS);
+        }
+        worker.close();
+    }
+}
