@@ -7,14 +7,19 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of the columns on the path from the scan to a node.
  *
  * @param computedColumns the results of frames and windows, which are the only columns that may hold an error
  * @param partitionColumns the table's {@code 'partitioned-by'} column, under each name that it has as a group key
+ * @param timeAlias the column that equals TIME; null after a window, whose rows have times of their own
  */
-record ColumnLineage(Set<ColumnReference> computedColumns, Set<Expression> partitionColumns) {
+record ColumnLineage(
+        Set<ColumnReference> computedColumns,
+        Set<Expression> partitionColumns,
+        @Nullable ColumnReference timeAlias) {
     boolean canFail(Expression expression) {
         return Expressions.canFail(expression, computedColumns);
     }
@@ -41,6 +46,6 @@ record ColumnLineage(Set<ColumnReference> computedColumns, Set<Expression> parti
         }
         computed.addAll(computedColumns);
         renamed.addAll(partitionColumns);
-        return new ColumnLineage(computed, renamed);
+        return new ColumnLineage(computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null);
     }
 }

@@ -16,15 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that a plan node produces, as its consumers see them. It precedes the operator, which pushes batches to it. */
 final class NodeOutput {
-    private final ColumnReference eventTimeColumn;
+
     private final int stageIndex;
     private final ColumnLineage lineage;
     private final ExpressionScope scope;
     private @Nullable InputBinder source;
 
-    private NodeOutput(
-            ColumnReference eventTimeColumn, int stageIndex, ColumnLineage lineage, List<Expression> precomputed) {
-        this.eventTimeColumn = eventTimeColumn;
+    private NodeOutput(int stageIndex, ColumnLineage lineage, List<Expression> precomputed) {
+
         this.stageIndex = stageIndex;
         this.lineage = lineage;
         scope = new ExpressionScope(this::bindSource, precomputed);
@@ -34,17 +33,13 @@ final class NodeOutput {
         SourcePartitioning partitioning = table.partitioning();
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
-        return new NodeOutput(
-                toReference(table, table.timeColumnIndex()),
-                0,
-                new ColumnLineage(Set.of(), partitionColumns),
-                List.of());
+        ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
+        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), List.of());
     }
 
     /** Returns the output of an {@code operator} that consumes these rows. */
     NodeOutput deriveOutput(PhysicalOperator operator) {
         return new NodeOutput(
-                eventTimeColumn,
                 operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
                 lineage.deriveAfter(operator),
                 operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of());
@@ -68,9 +63,9 @@ final class NodeOutput {
         return lineage;
     }
 
-    /** Wherever the event-time column exists it equals TIME, so its words are gathered and exchanged only once. */
+    /** Resolves the event-time column as TIME, so that its words are gathered and exchanged only once. */
     private ColumnReader bindSource(Expression expression) {
-        return expression.equals(eventTimeColumn)
+        return expression.equals(lineage.timeAlias())
                 ? scope.bind(PhysicalOperator.TIME)
                 : Objects.requireNonNull(source).bind(expression);
     }

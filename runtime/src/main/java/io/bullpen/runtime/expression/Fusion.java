@@ -11,6 +11,7 @@ import io.bullpen.plan.expression.ScalarFunction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -37,43 +38,6 @@ final class Fusion {
      * @param strict true if the mark of a result row is the largest mark of its inputs
      */
     record Program(Shape shape, List<Expression> inputs, long[] parameters, DoubleSupplier bound, boolean strict) {}
-
-    private record Term(Shape shape, DoubleSupplier bound) {
-        static Term ofConstant(long word) {
-            return new Term(new Shape.Constant(word), () -> (double) word);
-        }
-
-        static Term ofPowerOfTen(int exponent) {
-            return ofConstant(Decimals.getPowerOfTen(exponent));
-        }
-
-        Term apply(WordOperation operation, Term right) {
-            return new Term(
-                    new Shape.Binary(operation, shape, right.shape),
-                    () -> operation.computeBound(bound.getAsDouble(), right.bound.getAsDouble()));
-        }
-
-        Term invert() {
-            return apply(WordOperation.XOR, ofConstant(1));
-        }
-
-        Term requireBelow(double limit) {
-            return new Term(shape, () -> MagnitudeBounds.requireBelow(bound.getAsDouble(), limit));
-        }
-
-        /** Multiplies by 10^{@code digits}, and rounds half up if {@code digits} is negative. */
-        Term shiftDigits(int digits) {
-            Term power = ofPowerOfTen(Math.abs(digits));
-            if (digits < 0) {
-                return apply(WordOperation.ADD_ROUNDING_BIAS, power).apply(WordOperation.DIVIDE_ROUNDING_DOWN, power);
-            }
-            return digits == 0 ? this : apply(WordOperation.MULTIPLY, power);
-        }
-
-        Term convertToType(int scale, SqlType type) {
-            return shiftDigits(type.scale() - scale).requireBelow(MagnitudeBounds.getLimit(type));
-        }
-    }
 
     private Fusion(ExpressionScope scope) {
         this.scope = scope;
@@ -142,9 +106,8 @@ final class Fusion {
                                         first.type().scale() + last.type().scale(), call.type());
             case DIVIDE -> translateChain(call, WordOperation.DIVIDE).convertToType(0, call.type());
             case MOD -> translateChain(call, WordOperation.REMAINDER).convertToType(0, call.type());
-            case EQUAL -> translateComparison(WordOperation.EQUAL, first, last);
-            case NOT_EQUAL ->
-                translateComparison(WordOperation.EQUAL, first, last).invert();
+            case EQUAL -> translateComparison(Term::isEqual, first, last);
+            case NOT_EQUAL -> translateComparison(Term::isEqual, first, last).invert();
             case LESS -> translateLess(first, last);
             case GREATER -> translateLess(last, first);
             case LESS_OR_EQUAL -> translateLess(last, first).invert();
@@ -191,12 +154,12 @@ final class Fusion {
     }
 
     private Term translateLess(Expression left, Expression right) {
-        return translateComparison(isDouble(left) ? WordOperation.LESS_DOUBLE : WordOperation.LESS, left, right);
+        return translateComparison(isDouble(left) ? Term::isLessDouble : Term::isLess, left, right);
     }
 
-    private Term translateComparison(WordOperation operation, Expression left, Expression right) {
+    private Term translateComparison(BinaryOperator<Term> comparison, Expression left, Expression right) {
         int scale = getCommonScale(left, right);
-        return translateComparand(left, scale).apply(operation, translateComparand(right, scale));
+        return comparison.apply(translateComparand(left, scale), translateComparand(right, scale));
     }
 
     /** A comparison accepts any word, so the bound of a column that is compared directly is never computed. */
@@ -222,8 +185,7 @@ final class Fusion {
     private Term translateIn(List<Expression> arguments) {
         Term found = Term.ofConstant(0);
         for (Expression member : arguments.subList(1, arguments.size())) {
-            found = found.apply(
-                    WordOperation.OR, translateComparison(WordOperation.EQUAL, arguments.getFirst(), member));
+            found = found.apply(WordOperation.OR, translateComparison(Term::isEqual, arguments.getFirst(), member));
         }
         return found;
     }

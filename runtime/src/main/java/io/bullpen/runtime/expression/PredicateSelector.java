@@ -26,18 +26,12 @@ final class PredicateSelector implements RowSelector {
     }
 
     private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
-        // The JIT compiler vectorizes the sum, so it is a cheap test for the cases that need no indexes.
-        long trueCount = 0;
+        int count = 0;
         for (int row = 0; row < rowCount; row++) {
-            trueCount += conditions[row];
+            rows[count] = row;
+            count += (int) conditions[row];
         }
-        if (trueCount != 0 && trueCount != rowCount) {
-            for (int row = 0, count = 0; row < rowCount; row++) {
-                rows[count] = row;
-                count += (int) conditions[row];
-            }
-        }
-        return (int) trueCount;
+        return count;
     }
 
     private int selectMarked(Vector conditions, int rowCount) {

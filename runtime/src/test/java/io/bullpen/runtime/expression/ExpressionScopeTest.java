@@ -13,6 +13,7 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.reference.expression.Interpreter;
 import io.bullpen.runtime.ColumnReader;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ExpressionScopeTest {
@@ -97,6 +99,27 @@ class ExpressionScopeTest {
                             .isEqualTo(
                                     Objects.requireNonNullElse(evaluators.get(i).evaluateRow(rows[row]), false));
                 }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LESS", "LESS_OR_EQUAL", "GREATER", "GREATER_OR_EQUAL", "EQUAL"})
+    void comparesWithARoundedProductAtEveryTie(ScalarFunction comparison) {
+        SqlType type = SqlType.ofDecimal(38, 0);
+        ColumnReference left = new ColumnReference("left", type);
+        ColumnReference right = new ColumnReference("right", type);
+        Call product =
+                new Call(ScalarFunction.MULTIPLY, List.of(right, new Literal("0.1", SqlType.ofDecimal(1, 1))), type);
+        Call predicate = new Call(comparison, List.of(left, product), SqlType.BOOLEAN);
+        ScopeFixture numbers = new ScopeFixture(List.of(left, right));
+        ColumnReader reader = numbers.getScope().bind(predicate);
+        var evaluator = new Interpreter(List.of("left", "right")).bindExpression(predicate);
+        for (int leftValue = -3; leftValue <= 3; leftValue++) {
+            for (int rightValue = -30; rightValue <= 30; rightValue++) {
+                Object[] row = {BigDecimal.valueOf(leftValue), BigDecimal.valueOf(rightValue)};
+                numbers.sendBatch(row);
+                assertThat(reader.read().getObject(0)).as("%s, %s", row).isEqualTo(evaluator.evaluateRow(row));
             }
         }
     }
