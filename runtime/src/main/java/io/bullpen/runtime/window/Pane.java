@@ -49,9 +49,15 @@ final class Pane {
         return group != AggregateTable.EMPTY_GROUP ? group : createGroup(keyId);
     }
 
+    /** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
     void getOrCreateGroups(int[] keyIds, int rowCount, int[] groups) {
         for (int row = 0; row < rowCount; row++) {
-            groups[row] = getOrCreateGroup(keyIds[row]);
+            groups[row] = findGroup(keyIds[row]);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (groups[row] == AggregateTable.EMPTY_GROUP) {
+                groups[row] = getOrCreateGroup(keyIds[row]);
+            }
         }
     }
 

@@ -28,6 +28,7 @@ final class PaneTable {
     private final BoundColumns keyColumns;
     private final ColumnReader timeColumn;
     private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
+    private final int[] rowKeyIds = new int[Vector.BATCH_CAPACITY];
     private final int[] rowGroups = new int[Vector.BATCH_CAPACITY];
 
     PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, List<AggregateCall> calls, InputBinder binder) {
@@ -54,18 +55,17 @@ final class PaneTable {
 
     /** Returns the group of each row of the current batch, in an array that the next call reuses. */
     int[] assignGroups(int rowCount) {
-        // The array holds key IDs until they are replaced by groups.
-        keys.internKeys(keyColumns.readVectors(), rowCount, rowGroups);
+        keys.internKeys(keyColumns.readVectors(), rowCount, rowKeyIds);
         long[] times = timeColumn.read().getWords();
         Pane pane = getOrCreatePane(grid.getPaneIndex(times[0]));
         if (containsAll(pane, times, rowCount)) {
-            pane.getOrCreateGroups(rowGroups, rowCount, rowGroups);
+            pane.getOrCreateGroups(rowKeyIds, rowCount, rowGroups);
             return rowGroups;
         }
         for (int row = 0; row < rowCount; row++) {
             long paneIndex = grid.getPaneIndex(times[row]);
             pane = paneIndex == pane.getIndex() ? pane : getOrCreatePane(paneIndex);
-            rowGroups[row] = pane.getOrCreateGroup(rowGroups[row]);
+            rowGroups[row] = pane.getOrCreateGroup(rowKeyIds[row]);
         }
         return rowGroups;
     }

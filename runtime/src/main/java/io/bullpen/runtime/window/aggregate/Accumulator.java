@@ -4,6 +4,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A commutative and associative aggregate of each group. In every method, row i of the vectors belongs to
@@ -16,9 +17,18 @@ interface Accumulator {
     /** Returns the expressions whose values {@link #addValues} takes. */
     List<Expression> getInputs();
 
-    void addValues(Vector[] inputs, int[] groups, int rowCount);
+    /** Returns the method that a generated loop calls for each row, or null if there is none. */
+    default @Nullable WordUpdate findWordUpdate(InputKind kind) {
+        return null;
+    }
 
-    void addPartials(Vector[] partials, int[] groups, int rowCount);
+    /** Adds whatever the word update has not added of a batch of values. */
+    default void addValues(Vector[] inputs, int[] groups, int rowCount) {}
+
+    /** Adds whatever the word update has not added of a batch of partials. */
+    default void addPartials(Vector[] partials, int[] groups, int rowCount) {
+        addValues(partials, groups, rowCount);
+    }
 
     /** Writes the state of {@code groups} to {@code partials}, which are empty. */
     void writePartials(int[] groups, int rowCount, Vector[] partials);

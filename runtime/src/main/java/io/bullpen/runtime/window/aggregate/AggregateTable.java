@@ -5,6 +5,7 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class AggregateTable {
     private final GroupStore store = new GroupStore();
     private final List<ResultWriter> resultWriters;
     private final List<SharedAccumulator> accumulators;
+    private final Map<Scope, Merger> mergers = new EnumMap<>(Scope.class);
 
     public AggregateTable(List<AggregateCall> calls) {
         AccumulatorSet accumulatorSet = new AccumulatorSet(store);
@@ -28,19 +30,17 @@ public final class AggregateTable {
 
     /** Binds the arguments of the calls. */
     public Input bindValues(InputBinder binder) {
-        return combineInputs(shared -> {
-            var columns = new BoundColumns(shared.accumulator().getInputs(), binder);
-            return (groups, rowCount) -> shared.accumulator().addValues(columns.readVectors(), groups, rowCount);
-        });
+        return bindInput(
+                InputKind.VALUES,
+                shared -> new BoundColumns(shared.accumulator().getInputs(), binder));
     }
 
     /** Binds the partial columns of the calls. */
     public Input bindPartials(InputBinder binder) {
-        return combineInputs(shared -> {
-            var columns =
-                    new BoundColumns(shared.getPartialColumns(shared.callNames().getFirst()), binder);
-            return (groups, rowCount) -> shared.accumulator().addPartials(columns.readVectors(), groups, rowCount);
-        });
+        return bindInput(
+                InputKind.PARTIALS,
+                shared -> new BoundColumns(
+                        shared.getPartialColumns(shared.callNames().getFirst()), binder));
     }
 
     public int allocateGroup() {
@@ -83,11 +83,7 @@ public final class AggregateTable {
 
     /** Adds the state of {@code sources[i]} to {@code targets[i]}. */
     public void mergeGroups(Scope scope, int[] sources, int[] targets, int groupCount) {
-        for (SharedAccumulator shared : accumulators) {
-            if (scope.includes(shared.accumulator())) {
-                shared.accumulator().addPartials(shared.computePartials(sources, groupCount), targets, groupCount);
-            }
-        }
+        mergers.computeIfAbsent(scope, this::createMerger).mergeGroups(sources, targets, groupCount);
     }
 
     /** Reverses an earlier merge of the {@link Scope#SETS} of {@code sources}, which have not changed since. */
@@ -112,7 +108,7 @@ public final class AggregateTable {
     }
 
     public GroupCodec createCodec() {
-        return new GroupCodec(accumulators);
+        return new GroupCodec(store, accumulators);
     }
 
     public long getRetainedBytes() {
@@ -122,9 +118,23 @@ public final class AggregateTable {
                         .sum();
     }
 
-    private Input combineInputs(Function<SharedAccumulator, Input> inputFactory) {
-        List<Input> inputs = accumulators.stream().map(inputFactory).toList();
-        return (groups, rowCount) -> inputs.forEach(input -> input.addBatch(groups, rowCount));
+    private Input bindInput(InputKind kind, Function<SharedAccumulator, BoundColumns> columnBinder) {
+        List<BoundColumns> columns = accumulators.stream().map(columnBinder).toList();
+        BatchAdder adder = new BatchAdder(store, kind, accumulators);
+        return (groups, rowCount) -> adder.addBatch(i -> columns.get(i).readVectors(), groups, rowCount);
+    }
+
+    private Merger createMerger(Scope scope) {
+        List<SharedAccumulator> members = accumulators.stream()
+                .filter(shared -> scope.includes(shared.accumulator()))
+                .toList();
+        BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, members);
+        return (sources, targets, count) ->
+                adder.addBatch(i -> members.get(i).computePartials(sources, count), targets, count);
+    }
+
+    private interface Merger {
+        void mergeGroups(int[] sources, int[] targets, int groupCount);
     }
 
     /** Bound input columns. */

@@ -30,23 +30,19 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        long[] state = store.getWords();
-        int stride = store.getStride();
-        boolean allPresent = inputs.length == 0 || !inputs[0].hasMarks();
-        for (int row = 0; row < rowCount; row++) {
-            state[groups[row] * stride + offset] += allPresent || inputs[0].getMark(row) == Vector.PRESENT ? 1 : 0;
-        }
+    public WordUpdate findWordUpdate(InputKind kind) {
+        return switch (kind) {
+            case VALUES -> new WordUpdate(getClass(), "addRow", offset, 0);
+            case PARTIALS -> new WordUpdate(getClass(), "addCount", offset, 1);
+        };
     }
 
-    @Override
-    public void addPartials(Vector[] partials, int[] groups, int rowCount) {
-        long[] state = store.getWords();
-        int stride = store.getStride();
-        long[] counts = partials[0].getWords();
-        for (int row = 0; row < rowCount; row++) {
-            state[groups[row] * stride + offset] += counts[row];
-        }
+    void addRow(long[] state, int index) {
+        state[index]++;
+    }
+
+    void addCount(long[] state, int index, long count) {
+        state[index] += count;
     }
 
     @Override

@@ -6,20 +6,19 @@ import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX. The one header word says whether there is a value. */
 final class ExtremeAccumulator extends SelectingAccumulator {
     private static final long PRESENT = 0;
 
     private final Expression argument;
-
-    /** All ones for MIN, so that after an XOR with it the largest word is selected. */
-    private final long orderMask;
+    private final boolean minimum;
 
     ExtremeAccumulator(AggregateFunction function, Expression argument, GroupStore store) {
-        super(argument.type(), store, 1);
+        super(argument.type(), store, 1, function == AggregateFunction.MIN ? Long.MAX_VALUE : Long.MIN_VALUE);
         this.argument = argument;
-        orderMask = function == AggregateFunction.MIN ? -1 : 0;
+        minimum = function == AggregateFunction.MIN;
     }
 
     @Override
@@ -33,10 +32,25 @@ final class ExtremeAccumulator extends SelectingAccumulator {
     }
 
     @Override
+    public @Nullable WordUpdate findWordUpdate(InputKind kind) {
+        return isOrderedByWord()
+                ? new WordUpdate(getClass(), minimum ? "keepMinimum" : "keepMaximum", offset, 1)
+                : null;
+    }
+
+    void keepMinimum(long[] state, int index, long word) {
+        state[index] = PRESENT;
+        state[index + 1] = Math.min(state[index + 1], word);
+    }
+
+    void keepMaximum(long[] state, int index, long word) {
+        state[index] = PRESENT;
+        state[index + 1] = Math.max(state[index + 1], word);
+    }
+
+    @Override
     public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        if (inputs[0].isPlain() && value.isSingleWord() && argument.type().kind() != TypeKind.DOUBLE) {
-            addPlainIntegers(inputs[0].getWords(), groups, rowCount);
-        } else {
+        if (!isOrderedByWord()) {
             addAnyValues(inputs[0], groups, rowCount);
         }
     }
@@ -46,22 +60,13 @@ final class ExtremeAccumulator extends SelectingAccumulator {
         writeValues(groups, rowCount, partials[0]);
     }
 
-    /** Has no branch on the data, because a new extreme is unpredictable in a group of a few rows. */
-    private void addPlainIntegers(long[] words, int[] groups, int rowCount) {
-        long[] state = store.getWords();
-        int stride = store.getStride();
-        for (int row = 0; row < rowCount; row++) {
-            int index = groups[row] * stride + offset;
-            long header = state[index];
-            long selected = ((state[index + 1] ^ orderMask) & ~(header >> 63)) | header;
-            state[index] = PRESENT;
-            state[index + 1] = Math.max(selected, words[row] ^ orderMask) ^ orderMask;
-        }
+    private boolean isOrderedByWord() {
+        return value.isSingleWord() && argument.type().kind() != TypeKind.DOUBLE;
     }
 
     private void addAnyValues(Vector values, int[] groups, int rowCount) {
         long[] state = store.getWords();
-        long direction = orderMask | 1;
+        long direction = minimum ? -1 : 1;
         for (int row = 0; row < rowCount; row++) {
             int index = groups[row] * store.getStride() + offset;
             if (values.getMark(row) == Vector.PRESENT

@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** FIRST_VALUE or LAST_VALUE. The two header words are the time and sequence of the value, XOR {@code orderMask}. */
 final class FirstLastAccumulator extends SelectingAccumulator {
@@ -15,7 +16,7 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     private final long orderMask;
 
     FirstLastAccumulator(AggregateFunction function, Expression argument, GroupStore store) {
-        super(argument.type(), store, 2);
+        super(argument.type(), store, 2, 0);
         this.argument = argument;
         orderMask = function == AggregateFunction.FIRST_VALUE ? -1 : 0;
     }
@@ -34,10 +35,19 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     }
 
     @Override
+    public @Nullable WordUpdate findWordUpdate(InputKind kind) {
+        return value.isSingleWord() ? new WordUpdate(getClass(), "addWord", offset, 3) : null;
+    }
+
+    void addWord(long[] state, int index, long word, long time, long sequence) {
+        if (selectPosition(state, index, time ^ orderMask, sequence ^ orderMask)) {
+            state[index + 2] = word;
+        }
+    }
+
+    @Override
     public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        if (inputs[0].isPlain() && value.isSingleWord()) {
-            addPlainWords(inputs, groups, rowCount);
-        } else {
+        if (!value.isSingleWord()) {
             addAnyValues(inputs, groups, rowCount);
         }
     }
@@ -50,20 +60,6 @@ final class FirstLastAccumulator extends SelectingAccumulator {
             int index = groups[row] * store.getStride() + offset;
             partials[1].getWords()[row] = state[index] ^ orderMask;
             partials[2].getWords()[row] = state[index + 1] ^ orderMask;
-        }
-    }
-
-    private void addPlainWords(Vector[] inputs, int[] groups, int rowCount) {
-        long[] state = store.getWords();
-        int stride = store.getStride();
-        long[] words = inputs[0].getWords();
-        long[] times = inputs[1].getWords();
-        long[] sequences = inputs[2].getWords();
-        for (int row = 0; row < rowCount; row++) {
-            int index = groups[row] * stride + offset;
-            if (selectPosition(state, index, times[row] ^ orderMask, sequences[row] ^ orderMask)) {
-                state[index + 2] = words[row];
-            }
         }
     }
 

@@ -5,6 +5,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +24,12 @@ public final class GroupCodec {
     private static final int[] ALL_ROWS =
             IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
+    private final GroupStore store;
     private final List<SharedAccumulator> accumulators;
     private final ByteWriter buffer = new ByteWriter();
 
-    GroupCodec(List<SharedAccumulator> accumulators) {
+    GroupCodec(GroupStore store, List<SharedAccumulator> accumulators) {
+        this.store = store;
         this.accumulators = accumulators;
     }
 
@@ -58,31 +61,38 @@ public final class GroupCodec {
                 stateIndexByName.put(source.readString(), state);
             }
         }
-        int[] stateIndexes = accumulators.stream()
-                .mapToInt(shared -> shared.getStateNames().stream()
-                        .mapToInt(name -> stateIndexByName.getOrDefault(name, -1))
-                        .max()
-                        .orElseThrow())
-                .toArray();
+        List<SharedAccumulator> restored = new ArrayList<>();
+        List<Integer> stateIndexes = new ArrayList<>();
+        for (SharedAccumulator shared : accumulators) {
+            shared.getStateNames().stream()
+                    .filter(stateIndexByName::containsKey)
+                    .findFirst()
+                    .ifPresent(name -> {
+                        restored.add(shared);
+                        stateIndexes.add(stateIndexByName.get(name));
+                    });
+        }
+        BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, restored);
         return (writtenCount, rows, groups) -> {
             List<ByteSlice> states =
                     Stream.generate(source::readSlice).limit(stateCount).toList();
-            for (int i = 0; i < stateIndexes.length; i++) {
-                if (stateIndexes[i] >= 0 && rows.length > 0) {
-                    SharedAccumulator shared = accumulators.get(i);
-                    readPartials(new ByteReader(states.get(stateIndexes[i])), writtenCount, rows, shared.partials());
-                    shared.accumulator().addPartials(shared.partials(), groups, rows.length);
-                }
+            if (rows.length > 0) {
+                adder.addBatch(
+                        i -> readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, restored.get(i)),
+                        groups,
+                        rows.length);
             }
         };
     }
 
-    private static void readPartials(ByteReader source, int writtenCount, int[] rows, Vector[] partials) {
-        for (Vector partial : partials) {
+    private static Vector[] readPartials(ByteSlice state, int writtenCount, int[] rows, SharedAccumulator shared) {
+        ByteReader source = new ByteReader(state);
+        for (Vector partial : shared.partials()) {
             Vector written = new Vector(partial.getType());
             VectorCodec.readRows(source, written, writtenCount);
             partial.gather(written, rows, rows.length);
         }
+        return shared.partials();
     }
 
     /** Reads the groups of one snapshot or delta. */

@@ -9,10 +9,15 @@ import java.util.Arrays;
  * misses in all, and not one per accumulator.
  */
 final class GroupStore {
+    private static final int WORDS_PER_CACHE_LINE = 8;
+
     private final IntArrayList freeGroups = new IntArrayList();
     private long[] initialWords = {};
     private long[] words = {};
     private int peakGroupCount;
+
+    /** Keeps the JIT compiler from removing the loads of {@link #prefetchGroups}. */
+    long prefetchedBits;
 
     /** Adds words with the given initial values to every future group, and returns the offset of the first. */
     int reserveWords(long... initialValues) {
@@ -39,6 +44,21 @@ final class GroupStore {
         int group = freeGroups.isEmpty() ? appendGroup() : freeGroups.popInt();
         resetGroup(group);
         return group;
+    }
+
+    /**
+     * Loads every cache line of {@code groups}. Java has no prefetch instruction, but the misses of a loop without
+     * stores or unpredictable branches overlap.
+     */
+    void prefetchGroups(int[] groups, int groupCount) {
+        int stride = getStride();
+        long bits = 0;
+        for (int offset = stride - 1; offset > -WORDS_PER_CACHE_LINE && stride > 0; offset -= WORDS_PER_CACHE_LINE) {
+            for (int i = 0; i < groupCount; i++) {
+                bits |= words[groups[i] * stride + Math.max(offset, 0)];
+            }
+        }
+        prefetchedBits = bits;
     }
 
     void resetGroup(int group) {

@@ -48,22 +48,21 @@ final class IntegerSumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        long[] state = store.getWords();
-        int stride = store.getStride();
-        long[] words = inputs[0].getWords();
-        byte[] marks = inputs[0].hasMarks() ? inputs[0].useMarks() : null;
-        for (int row = 0; row < rowCount; row++) {
-            if (marks == null || marks[row] == Vector.PRESENT) {
-                int index = groups[row] * stride + offset;
-                long sum = state[index] + words[row];
-                if (((state[index] ^ sum) & (words[row] ^ sum)) < 0) {
-                    upperParts.getOrCreateObject(groups[row]).add(Long.signum(words[row]));
-                }
-                state[index] = sum;
-                state[index + 1] = 1;
-            }
+    public WordUpdate findWordUpdate(InputKind kind) {
+        return new WordUpdate(getClass(), "addWord", offset, 1);
+    }
+
+    void addWord(long[] state, int index, long word) {
+        long sum = state[index] + word;
+        if (((state[index] ^ sum) & (word ^ sum)) < 0) {
+            upperParts.getOrCreateObject(index / store.getStride()).add(Long.signum(word));
         }
+        state[index] = sum;
+        state[index + 1] = 1;
+    }
+
+    @Override
+    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         if (inputs[0].isWide()) {
             addHighWords(inputs[0], groups, rowCount);
         }

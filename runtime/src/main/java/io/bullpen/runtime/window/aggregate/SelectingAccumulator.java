@@ -13,17 +13,12 @@ abstract class SelectingAccumulator implements Accumulator {
     final int offset;
     final StoredValue value;
 
-    SelectingAccumulator(SqlType type, GroupStore store, int headerWordCount) {
+    SelectingAccumulator(SqlType type, GroupStore store, int headerWordCount, long initialWord) {
         this.store = store;
         long[] header = new long[headerWordCount];
         Arrays.fill(header, ABSENT);
         offset = store.reserveWords(header);
-        value = new StoredValue(type, store);
-    }
-
-    @Override
-    public final void addPartials(Vector[] partials, int[] groups, int rowCount) {
-        addValues(partials, groups, rowCount);
+        value = new StoredValue(type, store, initialWord);
     }
 
     final void writeValues(int[] groups, int rowCount, Vector target) {

@@ -20,11 +20,11 @@ final class StoredValue {
             () -> new ByteWriter(0), bytes -> STRING_OVERHEAD_BYTES + (long) bytes.getArray().length);
 
     /** Reserves the next word of each group for the value, and another for its high word if it can have one. */
-    StoredValue(SqlType type, GroupStore store) {
+    StoredValue(SqlType type, GroupStore store, long initialWord) {
         this.store = store;
         kind = type.kind();
         wide = canBeWide(type);
-        offset = store.reserveWords(new long[wide ? 2 : 1]);
+        offset = wide ? store.reserveWords(initialWord, 0) : store.reserveWords(initialWord);
     }
 
     static boolean canBeWide(SqlType type) {
