@@ -58,7 +58,8 @@ final class SimulatedFeed {
         int key = random.nextBoolean() ? 0 : random.nextInt(KEY_COUNT);
         String amount = random.nextInt(10) == 0 ? "null" : Integer.toString(random.nextInt(10));
         String row = "{\"name\":\"k" + key + "\",\"amount\":" + amount + ",\"event_time\":\"" + time + "\"}";
-        switch (random.nextInt(30)) {
+        // CREATE TABLE refuses a topic whose few records are mostly invalid.
+        switch (random.nextInt(simulator.getElapsedMillis() < 2000 ? 1 : 0, 30)) {
             case 0 -> log.appendRecord(partition, null, ByteSlice.ofUtf8(row.substring(1)), Map.of());
             case 1 ->
                 log.appendRecord(
