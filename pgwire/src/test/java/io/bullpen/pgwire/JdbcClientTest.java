@@ -34,7 +34,8 @@ class JdbcClientTest {
     private final TestCoordinator leader = new TestCoordinator();
 
     @ParameterizedTest
-    @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=1", "prepareThreshold=-1"})
+    @ValueSource(
+            strings = {"preferQueryMode=simple", "binaryTransfer=false", "prepareThreshold=1", "prepareThreshold=-1"})
     void roundTripsEveryType(String parameters) throws Exception {
         try (Connection connection = leader.connect(parameters)) {
             connection
@@ -52,7 +53,7 @@ class JdbcClientTest {
                         -1L << 40,
                         0.1,
                         new BigDecimal(decimal),
-                        "it's $1 é",
+                        "it's $1 \\ é",
                         LocalDateTime.parse("1999-12-31T23:59:59.123456"));
                 for (int index = 0; index < values.size(); index++) {
                     insert.setObject(index + 1, values.get(index));

@@ -1,0 +1,58 @@
+# Creating and dropping queries
+
+## Finding `'latest'`
+
+The start must be above the newest event time in the topic, and a new dataflow needs each partition's watermark at its
+start offset. Kafka stores neither.
+
+| Option | Outcome |
+| --- | --- |
+| Scan the whole topic | Exact, but unbounded. Not built. |
+| Scan back by `'max-future-skew'` | Exact on `LogAppendTime` topics, but one minute at 2M events/s is 120M records. Not built. |
+| Use the watermarks that workers report | They are one heartbeat old, and absent while a script creates the first queries. Not built. |
+| Scan a bounded tail, and continue from it in later statements | Chosen, with 262,144 records. |
+
+On a live feed the cached tail is always out of date, so each statement would decode whatever arrived since the last.
+Log timestamps cap event times, so the clock is an upper bound that needs no I/O. It replaces the scan for 5 s after
+one that found the stream within 1 s of the clock. This assumes that the coordinator's clock is not behind the log's.
+
+The bound has a cost: a future-dated record before the tail is not read, and a tail of only late records gives a start
+watermark that is too low. The start points are recorded, so replays agree with each other either way.
+
+## The time to create 300 queries
+
+`psql -f workloads/standard.sql` against one real broker without fsync, an empty 64-partition source and a catalog in
+memory. One run each, on a shared 8-core machine. The request columns are sums of latencies.
+
+| Version | Total | `createTopic` | `describeTopic` | `listOffsets` |
+| --- | --- | --- | --- | --- |
+| Requests in sequence | 22.9 s | 14.8 s | 3.4 s | 2.4 s |
+| Broker with `controller.quorum.append.linger.ms=0` | 18.2 s | 8.6 s | 4.0 s | 2.9 s |
+| Also: the tail scan overlaps topic creation, and a joining query does not describe the source | 13.4 s | 8.5 s | 2.8 s | 7.1 s |
+
+The guess was that scanning would dominate. It is topic creation. On a full local cluster with fsync and a feed of
+10,000 events/s, the 200 window queries took 33.4 s, so the goal of a few seconds is missed.
+
+Kafka can create many topics in one request, but a client sends its next statement only after the last has returned.
+Batching therefore means acknowledging a query before its topic exists. That was not built: a consumer could fail on
+the missing topic or auto-create it with the wrong partition count, and writers would have to wait for it.
+
+## Reusing a dropped query's name
+
+A dropped query ends at a cut just above the last step. Until a checkpoint passes that cut, its writer or a replay can
+still write its topic. While the watermark is stalled, the cut is never reached.
+
+| Option | Problem |
+| --- | --- |
+| Delete the topic at once | Old rows can reach the new topic, or a commit fails on the missing one |
+| Always use a new topic name | Consumers cannot derive the topic from the query's name |
+| Refuse until the old query has ended | On an idle stream the name stays unusable |
+
+The statement waits while the dataflow advances, then deletes and recreates the topic. Only if the dataflow is stalled
+does it use a numbered topic. An empty step that changes the plan at the current position would remove that case.
+
+## Side outputs with several dataflows
+
+A dataflow that reads history commits late and rejected records only below the primary dataflow's start offsets.
+Removing the primary with its last query would leave later offsets without an owner, so a dataflow without queries
+keeps running while another relies on its side outputs.
