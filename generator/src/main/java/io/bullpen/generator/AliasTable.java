@@ -34,6 +34,8 @@ final class AliasTable {
     int selectIndex(long randomBits) {
         int index = (int) Math.unsignedMultiplyHigh(randomBits, entries.length);
         long entry = entries[index];
-        return (randomBits & (ONE - 1)) < entry >>> Integer.SIZE ? index : (int) entry;
+        // A branch on a random comparison would be mispredicted after every cache miss.
+        int keepMask = (int) (((randomBits & (ONE - 1)) - (entry >>> Integer.SIZE)) >> 63);
+        return (index & keepMask) | ((int) entry & ~keepMask);
     }
 }

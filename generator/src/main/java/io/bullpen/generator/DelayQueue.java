@@ -11,6 +11,7 @@ final class DelayQueue {
     private final TradeList[] ring;
     private final Map<Long, TradeList> distantBuckets = new HashMap<>();
     private long currentTick;
+    private int currentSlot;
 
     DelayQueue(Duration maxOrdinaryDelay) {
         ring = Stream.generate(TradeList::new)
@@ -19,9 +20,11 @@ final class DelayQueue {
     }
 
     TradeList getBucket(long sendTick) {
-        return sendTick - currentTick < ring.length
-                ? ring[(int) (sendTick % ring.length)]
-                : distantBuckets.computeIfAbsent(sendTick, _ -> new TradeList());
+        if (sendTick - currentTick >= ring.length) {
+            return distantBuckets.computeIfAbsent(sendTick, _ -> new TradeList());
+        }
+        int slot = currentSlot + (int) (sendTick - currentTick);
+        return ring[slot < ring.length ? slot : slot - ring.length];
     }
 
     /** Passes the trades of the current tick to {@code consumer}, in event-time order, and advances one tick. */
@@ -34,5 +37,6 @@ final class DelayQueue {
         consumer.accept(bucket);
         bucket.clear();
         currentTick++;
+        currentSlot = (currentSlot + 1) % ring.length;
     }
 }

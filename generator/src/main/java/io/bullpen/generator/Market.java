@@ -29,6 +29,7 @@ final class Market {
     /** The price of each symbol divided by its start price. */
     private final double[] priceFactors;
 
+    private int[] tickSymbols = {};
     private long nextTradeId;
 
     /** The fraction of a trade that earlier ticks left over, times {@code TICKS_PER_SECOND}. */
@@ -55,11 +56,11 @@ final class Market {
         remainder += schedule.getRateAt(tick);
         int tradeCount = (int) (remainder / TICKS_PER_SECOND);
         remainder %= TICKS_PER_SECOND;
-        int hotSymbol = sampler.drawHotSymbol(tick);
+        drawSymbols(tick, tradeCount);
         double minFactor = 1 / model.maxFactor();
         for (int i = 0; i < tradeCount; i++) {
             long tradeId = nextTradeId++;
-            int symbol = sampler.drawSymbol(tradeId, hotSymbol);
+            int symbol = tickSymbols[i];
             double factor = priceFactors[symbol] * (1 + model.volatility() * random.nextGaussian());
             priceFactors[symbol] = Math.clamp(factor, minFactor, model.maxFactor());
             int partition = sampler.drawPartition(tradeId, symbol);
@@ -69,6 +70,15 @@ final class Market {
                 queue.getBucket((elapsedNanos + sampler.drawDelayNanos(tradeId)) / TICK_NANOS)
                         .addTrade(tradeId, startNanos + elapsedNanos, unscaledPrice, symbol, partition);
             }
+        }
+    }
+
+    /** Is a pass of its own, so that the cache misses of the alias table overlap. */
+    private void drawSymbols(long tick, int tradeCount) {
+        tickSymbols = tickSymbols.length < tradeCount ? new int[tradeCount] : tickSymbols;
+        int hotSymbol = sampler.drawHotSymbol(tick);
+        for (int i = 0; i < tradeCount; i++) {
+            tickSymbols[i] = sampler.drawSymbol(nextTradeId + i, hotSymbol);
         }
     }
 }
