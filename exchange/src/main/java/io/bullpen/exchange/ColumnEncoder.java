@@ -7,7 +7,7 @@ import io.bullpen.data.Vector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Buffers one column for a step, and writes the part that each task receives.
+ * Buffers rows of one column, and writes the part that each task receives.
  *
  * <pre>
  * | flags: byte | a mark per row, if MARKED | new strings, if VARCHAR | words | high words, if WIDE |
@@ -28,7 +28,12 @@ final class ColumnEncoder {
         strings = type.kind() == TypeKind.VARCHAR ? new StringEncoder(taskCount) : null;
     }
 
-    /** Copies a batch to {@code firstRow} onward. Row 0 starts a step. */
+    /** Returns false if {@code batch} has another dictionary than the buffered rows. */
+    boolean canAppend(Vector batch) {
+        return strings == null || batch.getDictionary().equals(buffered.getDictionary());
+    }
+
+    /** Copies a batch to {@code firstRow} onward. Row 0 discards the buffered rows. */
     void bufferRows(int firstRow, Vector batch, int rowCount) {
         if (firstRow == 0) {
             buffered.reset(0);
@@ -45,7 +50,7 @@ final class ColumnEncoder {
             }
         }
         if (strings != null) {
-            strings.unifyDictionary(buffered, firstRow, bufferedRowCount, batch.getDictionary());
+            buffered.setDictionary(batch.getDictionary());
         }
     }
 

@@ -54,10 +54,7 @@ public final class ExchangeOperator implements Operator {
         return sender.hasRows(task);
     }
 
-    /**
-     * Appends the step's message for {@code task}, which is empty if there are no rows. All messages that have rows
-     * must be written before the first batch of the next step.
-     */
+    /** Appends the step's message for {@code task}, which is empty if there are no rows. */
     public void writeMessage(int task, ByteWriter target) {
         sender.writeMessage(task, target);
     }

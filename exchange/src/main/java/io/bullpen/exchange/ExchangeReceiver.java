@@ -82,8 +82,8 @@ final class ExchangeReceiver {
         decoders.forEach(ColumnDecoder::startStep);
         int stepRowCount = 0;
         for (int task = 0; task < messages.size(); task++) {
-            if (messages.get(task).length() > 0) {
-                ByteReader source = new ByteReader(messages.get(task));
+            ByteReader source = new ByteReader(messages.get(task));
+            while (source.getRemaining() > WordCodec.PADDING_BYTES) {
                 int rowCount = source.readVarintAsInt();
                 for (ColumnDecoder decoder : decoders) {
                     decoder.readRows(task, source, stepRowCount, rowCount);

@@ -7,26 +7,40 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Collects the rows of a step and divides them among tasks. An idle destination costs no buffer and no time. */
+/**
+ * Divides the rows of a step among tasks.
+ *
+ * <pre>
+ * message: | blocks | padding |
+ * block:   | row count: varint | columns |
+ * </pre>
+ *
+ * <p>With few tasks it encodes each batch while that is in the cache. With many, it first collects enough rows to
+ * amortize a block per task.
+ */
 final class ExchangeSender {
+    private static final int TARGET_BLOCK_ROWS = 256;
+
     private final Router router;
     private final BoundColumns routingKeys;
     private final List<ColumnReader> readers = new ArrayList<>();
     private final List<ColumnEncoder> encoders = new ArrayList<>();
-    private final IntArrayList[] rowsByTask;
+    private final int[][] rowsByTask;
+    private final int[] rowCountsByTask;
+    private final ByteWriter[] blocksByTask;
     private int bufferedRowCount;
-    private int writtenRowCount;
 
     ExchangeSender(Routing routing, InputBinder input, int taskCount) {
         router = new Router(routing);
         routingKeys = new BoundColumns(routing.keys(), input);
-        rowsByTask = new IntArrayList[taskCount];
-        Arrays.setAll(rowsByTask, _ -> new IntArrayList());
+        rowsByTask = new int[taskCount][0];
+        rowCountsByTask = new int[taskCount];
+        blocksByTask = new ByteWriter[taskCount];
+        Arrays.setAll(blocksByTask, _ -> new ByteWriter(0));
     }
 
     void addColumn(SqlType type, ColumnReader reader) {
@@ -35,40 +49,57 @@ final class ExchangeSender {
     }
 
     void addBatch(int rowCount) {
-        if (writtenRowCount > 0) {
-            throw new IllegalStateException(
-                    "the previous step wrote " + writtenRowCount + " of its " + bufferedRowCount + " rows");
+        for (int i = 0; i < readers.size(); i++) {
+            if (!encoders.get(i).canAppend(readers.get(i).read())) {
+                encodeBufferedRows();
+            }
         }
-        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            rowsByTask[KeyGroups.getOwner(keyGroups[row], rowsByTask.length)].add(bufferedRowCount + row);
-        }
+        assignRows(router.computeKeyGroups(routingKeys.readVectors(), rowCount), rowCount);
         for (int i = 0; i < readers.size(); i++) {
             encoders.get(i).bufferRows(bufferedRowCount, readers.get(i).read(), rowCount);
         }
         bufferedRowCount += rowCount;
+        if (bufferedRowCount >= TARGET_BLOCK_ROWS * rowsByTask.length) {
+            encodeBufferedRows();
+        }
     }
 
     boolean hasRows(int task) {
-        return !rowsByTask[task].isEmpty();
+        return rowCountsByTask[task] > 0 || blocksByTask[task].getLength() > 0;
     }
 
-    /** Writes {@code | row count: varint | columns | padding |}. */
     void writeMessage(int task, ByteWriter target) {
-        IntArrayList rows = rowsByTask[task];
-        if (rows.isEmpty()) {
-            return;
+        encodeBufferedRows();
+        ByteWriter blocks = blocksByTask[task];
+        if (blocks.getLength() > 0) {
+            target.writeBytes(blocks.getArray(), 0, blocks.getLength());
+            WordCodec.writePadding(target);
+            blocks.setLength(0);
         }
-        target.writeVarint(rows.size());
-        for (ColumnEncoder encoder : encoders) {
-            encoder.writeRows(task, rows.elements(), rows.size(), target);
+    }
+
+    private void encodeBufferedRows() {
+        for (int task = 0; bufferedRowCount > 0; task++) {
+            int rowCount = rowCountsByTask[task];
+            if (rowCount > 0) {
+                blocksByTask[task].writeVarint(rowCount);
+                for (ColumnEncoder encoder : encoders) {
+                    encoder.writeRows(task, rowsByTask[task], rowCount, blocksByTask[task]);
+                }
+                rowCountsByTask[task] = 0;
+                bufferedRowCount -= rowCount;
+            }
         }
-        WordCodec.writePadding(target);
-        writtenRowCount += rows.size();
-        rows.clear();
-        if (writtenRowCount == bufferedRowCount) {
-            writtenRowCount = 0;
-            bufferedRowCount = 0;
+    }
+
+    private void assignRows(int[] keyGroups, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            int task = KeyGroups.getOwner(keyGroups[row], rowsByTask.length);
+            int index = rowCountsByTask[task]++;
+            if (index == rowsByTask[task].length) {
+                rowsByTask[task] = Arrays.copyOf(rowsByTask[task], 2 * index + 1);
+            }
+            rowsByTask[task][index] = bufferedRowCount + row;
         }
     }
 }

@@ -28,10 +28,8 @@ final class StringEncoder {
     private final @Nullable Channel[] channels;
     private final IntArrayList newCodes = new IntArrayList();
 
-    /** The dictionary of the buffered rows. It is the input's own, unless that was replaced within the step. */
     private StringDictionary dictionary = new StringDictionary();
 
-    private boolean ownsDictionary;
     private int lastChannelId;
 
     /**
@@ -54,27 +52,11 @@ final class StringEncoder {
         channels = new Channel[taskCount];
     }
 
-    /** Gives all {@code rows} one dictionary, after those from {@code firstRow} arrived with codes of {@code source}. */
-    void unifyDictionary(Vector rows, int firstRow, int endRow, StringDictionary source) {
-        if (source.equals(dictionary)) {
-            return;
-        }
-        if (firstRow == 0) {
-            replaceDictionary(source);
-            ownsDictionary = false;
-            return;
-        }
-        if (!ownsDictionary) {
-            StringDictionary previous = dictionary;
-            replaceDictionary(new StringDictionary());
-            ownsDictionary = true;
-            internRows(rows, 0, firstRow, previous);
-        }
-        internRows(rows, firstRow, endRow, source);
-    }
-
     /** Replaces the words of {@code rows} by channel codes, and writes the strings that are new to {@code task}. */
     void encodeStrings(int task, Vector rows, int rowCount, ByteWriter target) {
+        if (!rows.getDictionary().equals(dictionary)) {
+            replaceDictionary(rows.getDictionary());
+        }
         Channel channel = channels[task];
         if (channel == null || channel.knownBytes > MAX_KNOWN_BYTES / channels.length) {
             channel = new Channel(++lastChannelId);
@@ -96,16 +78,30 @@ final class StringEncoder {
         recentUses = LongArrays.grow(recentUses, dictionary.size());
         long[] uses = recentUses;
         long[] words = rows.getWords();
-        byte[] marks = rows.hasMarks() ? rows.useMarks() : null;
+        if (rows.hasMarks() && !replaceMarkedWords(words, rows.useMarks(), rowCount)) {
+            Arrays.fill(words, 0, rowCount, 0);
+            return;
+        }
         for (int row = 0; row < rowCount; row++) {
-            if (marks != null && marks[row] != Vector.PRESENT) {
-                words[row] = 0;
-            } else {
-                long use = uses[(int) words[row]];
-                words[row] =
-                        (int) (use >>> Integer.SIZE) == channel.id ? (int) use : assignCode(channel, (int) words[row]);
+            long use = uses[(int) words[row]];
+            words[row] = (int) (use >>> Integer.SIZE) == channel.id ? (int) use : assignCode(channel, (int) words[row]);
+        }
+    }
+
+    /** Gives marked rows the code of a present row, without a branch per row. Returns false if no row is present. */
+    private static boolean replaceMarkedWords(long[] words, byte[] marks, int rowCount) {
+        int presentRow = 0;
+        while (marks[presentRow] != Vector.PRESENT) {
+            if (++presentRow == rowCount) {
+                return false;
             }
         }
+        long presentWord = words[presentRow];
+        for (int row = 0; row < rowCount; row++) {
+            long markedMask = -(long) marks[row] >> 63;
+            words[row] ^= (words[row] ^ presentWord) & markedMask;
+        }
+        return true;
     }
 
     private int assignCode(Channel channel, int code) {
@@ -124,14 +120,5 @@ final class StringEncoder {
         recentUses = new long[0];
         lastChannelId = 0;
         Arrays.fill(channels, null);
-    }
-
-    private void internRows(Vector rows, int firstRow, int endRow, StringDictionary source) {
-        long[] words = rows.getWords();
-        for (int row = firstRow; row < endRow; row++) {
-            if (rows.getMark(row) == Vector.PRESENT) {
-                words[row] = dictionary.intern(source, (int) words[row]);
-            }
-        }
     }
 }

@@ -14,6 +14,8 @@ import io.bullpen.data.ByteWriter;
  * <p>Both directions access 8 bytes at a time whatever the width, so a message ends with padding.
  */
 final class WordCodec {
+    static final int PADDING_BYTES = Long.BYTES;
+
     private WordCodec() {}
 
     static void writeWords(ByteWriter target, long[] words, int count) {
