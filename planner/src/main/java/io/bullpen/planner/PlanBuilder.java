@@ -19,8 +19,7 @@ final class PlanBuilder {
     /** Adds the segments that create exchanges and fine panes before those that can reuse them. */
     private static final Comparator<Segment> PROVIDERS_FIRST = Comparator.comparingInt(PlanBuilder::getFlexibility)
             .thenComparingInt(segment -> segment.input().pipeline().joins().size())
-            .thenComparingInt(segment -> (segment instanceof Segment.Over ? 1 : -1)
-                    * segment.input().keys().size());
+            .thenComparingInt(segment -> -segment.input().keys().size());
 
     private final WindowPlanner windowPlanner = new WindowPlanner();
     private final Map<String, SharedOver> oversByStateId = new HashMap<>();

@@ -3,14 +3,12 @@ package io.bullpen.planner;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The distribution and order of rows, as an operator provides or requires them.
  *
  * @param routing null if a row may be in any task
- * @param order null if the rows may be in any order
+ * @param order null if the rows may be in any order. An order makes the rows of each key adjacent, so it implies no order with other keys.
  */
 record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
     static StreamProperties ofSource(StreamTable table) {
@@ -41,7 +39,7 @@ record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
         if (!requiredRouting.equals(routing)) {
             return Optional.of(new Exchange(requiredRouting, requiredOrder));
         }
-        return requiredOrder == null || satisfiesOrder(requiredOrder)
+        return requiredOrder == null || requiredOrder.equals(order)
                 ? Optional.empty()
                 : Optional.of(new Exchange(null, requiredOrder));
     }
@@ -53,20 +51,5 @@ record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
     StreamProperties deriveAfterAggregation(GroupKeys keys) {
         return new StreamProperties(
                 findGrouping(keys.listExpressions()).map(keys::translateRouting).orElse(null), null);
-    }
-
-    /** The order within a key is also the order within each of its subdivisions. */
-    private boolean satisfiesOrder(MergeOrder required) {
-        return order != null
-                && required.keys().containsAll(order.keys())
-                && listEffectiveTieBreakers(required, required.keys())
-                        .equals(listEffectiveTieBreakers(order, required.keys()));
-    }
-
-    /** A tie breaker that is among {@code keys} is constant within a key. */
-    private static List<SortKey> listEffectiveTieBreakers(MergeOrder order, List<Expression> keys) {
-        return order.tieBreakers().stream()
-                .filter(key -> !RowPipeline.isDetermined(key.expression(), keys))
-                .toList();
     }
 }

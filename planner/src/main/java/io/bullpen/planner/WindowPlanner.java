@@ -70,8 +70,7 @@ final class WindowPlanner {
                 segment.bounds().end(),
                 List.copyOf(calls.values()),
                 placement);
-        // A key has one result per window end, so its results are in event order without tie breakers.
-        var provided = new StreamProperties(placement, new PhysicalOperator.MergeOrder(keys.listColumns(), List.of()));
+        var provided = new StreamProperties(placement, null);
         PlanNode node =
                 partials.node.enforceProperties(placement, null).addChild(segment.stateId(), operator, provided);
         return new SharedMerge(node, partials.pane, calls);

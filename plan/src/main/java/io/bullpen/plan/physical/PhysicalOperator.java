@@ -55,7 +55,7 @@ public sealed interface PhysicalOperator {
     record MergeOrder(List<Expression> keys, List<SortKey> tieBreakers) {}
 
     /**
-     * Appends one column per call. Requires event order within each key.
+     * Appends one column per call. Requires the {@link MergeOrder} of {@code keys}, and preserves it.
      *
      * @param placement where the state of a key lives; its expressions are among {@code keys}
      */
