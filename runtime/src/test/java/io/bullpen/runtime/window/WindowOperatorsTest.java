@@ -103,6 +103,15 @@ class WindowOperatorsTest {
     }
 
     @Test
+    void neverWrapsBoundsOutsideTheTimestampRange() {
+        Window window = new Window(Window.Kind.TUMBLE, CENTURY_NANOS, CENTURY_NANOS, 0);
+        var harness = createHarness(createPlan(window, List.of(), List.of()));
+        long timeNanos = 2 * CENTURY_NANOS + PANE;
+        harness.feedRows(List.of(createRow(-timeNanos, FLAG, true), createRow(timeNanos, FLAG, true)));
+        assertThat(finishAt(harness, Long.MAX_VALUE)).map(List::getFirst).containsExactly(EvaluationError.OVERFLOW);
+    }
+
+    @Test
     void givesPartialsATimeBeforeTheCut() {
         var plan = new PhysicalOperator.PaneAggregate(PANE, List.of(), List.of(), false);
         var harness = new OperatorHarness<>(
