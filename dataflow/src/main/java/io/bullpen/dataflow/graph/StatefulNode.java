@@ -10,6 +10,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.window.WindowMergeOperator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +37,11 @@ final class StatefulNode {
                 operator = new WindowMergeOperator(merge, links, links);
                 keys = merge.keys().stream().map(NamedExpression::expression).toList();
                 placement = merge.placement();
+            }
+            case PhysicalOperator.Over over -> {
+                operator = new OverOperator(over, links, links);
+                keys = over.keys();
+                placement = over.placement();
             }
             default -> throw new IllegalArgumentException("node " + node.id() + " has no state");
         }

@@ -1,0 +1,117 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.runtime.ColumnReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of one call. Those that follow from the history alone are computed when they are read. The others need an
+ * accumulator per key, which must see every block.
+ */
+final class FrameColumn implements ColumnReader {
+    final AccumulatorTable accumulators;
+    private final FrameBounds bounds;
+    private final OverCall call;
+    private final ArgumentValues values;
+    private final PrefixAggregates aggregates;
+    private final Vector result;
+
+    /** The same bounded call with the earliest start. Once a key's frames agree with it, they always will. */
+    private final @Nullable FrameColumn earliest;
+
+    private @Nullable Vector current;
+
+    FrameColumn(OverCall call, ArgumentValues values, FrameBounds bounds, @Nullable FrameColumn earliest) {
+        this.call = call;
+        this.values = values;
+        this.bounds = bounds;
+        this.earliest = earliest;
+        aggregates = new PrefixAggregates(values);
+        accumulators = new AccumulatorTable(call, values);
+        result = values.createVector(call.aggregate().type());
+    }
+
+    void beginBlock() {
+        current = needsAccumulators() ? computeResults() : null;
+    }
+
+    @Override
+    public Vector read() {
+        if (current == null) {
+            current =
+                    call.aggregate().function() == AggregateFunction.LAST_VALUE ? values.getBlock() : computeResults();
+        }
+        return current;
+    }
+
+    /** Never changes from true to false. Accumulators that start late are filled from the history. */
+    private boolean needsAccumulators() {
+        return switch (call.aggregate().function()) {
+            case LAST_VALUE, LAG -> false;
+            case COUNT, FIRST_VALUE -> bounds.isUnbounded();
+            case SUM, AVG ->
+                bounds.isUnbounded()
+                        || values.type.kind() == TypeKind.DOUBLE
+                        || !values.history.canSumInWord(bounds.getMaxFrameRows());
+            case MIN, MAX, COUNT_DISTINCT, VAR_POP, VAR_SAMP, EMA -> true;
+        };
+    }
+
+    private Vector computeResults() {
+        if (earliest != null && hasSameFrames(earliest, 0, values.runs.runCount)) {
+            return earliest.read();
+        }
+        result.reset(values.runs.rowCount);
+        if (needsAccumulators()) {
+            accumulateRuns();
+            return result;
+        }
+        int[] starts = bounds.computeStarts();
+        switch (call.aggregate().function()) {
+            case COUNT -> aggregates.computeCounts(starts, bounds.getEnds(), result);
+            case SUM -> aggregates.computeSums(starts, bounds.getEnds(), result);
+            case AVG -> aggregates.computeAverages(starts, bounds.getEnds(), result);
+            case LAG -> loadFirstValues(starts, call.frame().preceding());
+            default -> loadFirstValues(starts, 0);
+        }
+        return result;
+    }
+
+    private void accumulateRuns() {
+        KeyRuns runs = values.runs;
+        int[] starts = bounds.isUnbounded() ? null : bounds.computeStarts();
+        int[] ends = bounds.getEnds();
+        for (int run = 0; run < runs.runCount; run++) {
+            if (earliest != null && hasSameFrames(earliest, run, run + 1)) {
+                accumulators.removeKey(runs.runKeyIds[run]);
+                for (int row = runs.runStarts[run]; row < runs.runStarts[run + 1]; row++) {
+                    ArgumentValues.copyRow(earliest.read(), row, result, row);
+                }
+            } else {
+                accumulators.computeRun(run, starts, ends, result);
+            }
+        }
+    }
+
+    private void loadFirstValues(int[] starts, long minDistance) {
+        for (int row = 0; row < values.runs.rowCount; row++) {
+            if (row - starts[row] < minDistance) {
+                result.setMark(row, Vector.NULL);
+            } else {
+                values.loadValue(values.runs.runsByRow[row], starts[row], result, row);
+            }
+        }
+    }
+
+    private boolean hasSameFrames(FrameColumn other, int firstRun, int endRun) {
+        for (int run = firstRun; run < endRun; run++) {
+            if (bounds.getFirstStart(run) != other.bounds.getFirstStart(run)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,74 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.state.VectorCodec;
+
+/**
+ * Encodes the rows that were appended to a {@link RowHistory} and are still retained, in chunks of about one batch.
+ *
+ * <pre>
+ * | has values: byte | chunks |
+ * chunk: | for each key: retained row count: varint | the keys' new rows, as one vector, if there are values |
+ * </pre>
+ */
+final class HistoryCodec {
+    private final RowHistory history;
+    private final Vector chunk;
+    private final RowIndexes rowIndexes = new RowIndexes();
+
+    /** Creates a codec that overwrites {@code chunk}, which has the type and dictionary of the history's values. */
+    HistoryCodec(RowHistory history, Vector chunk) {
+        this.history = history;
+        this.chunk = chunk;
+        history.reserveKeys();
+    }
+
+    void writeRows(ByteWriter target, KeyChanges changes) {
+        target.writeByte(history.hasValues() ? 1 : 0);
+        int next = 0;
+        while (next < changes.size()) {
+            chunk.reset(0);
+            int rowCount = 0;
+            for (; next < changes.size() && rowCount < Vector.BATCH_CAPACITY; next++) {
+                int keyId = changes.keyIds()[next];
+                int size = history.getKeySize(keyId);
+                target.writeVarint(size);
+                chunk.ensureCapacity(rowCount + size);
+                for (int distance = changes.countNewRows(next, size); distance > 0; distance--) {
+                    history.loadValue(keyId, distance, chunk, rowCount++);
+                }
+            }
+            if (history.hasValues()) {
+                VectorCodec.writeRows(target, chunk, rowIndexes.listRows(0, rowCount), rowCount);
+            }
+        }
+    }
+
+    void readRows(ByteReader source, KeyChanges changes) {
+        boolean hasValues = source.readByte() != 0;
+        int[] sizes = new int[changes.size()];
+        int next = 0;
+        while (next < changes.size()) {
+            int first = next;
+            int rowCount = 0;
+            for (; next < changes.size() && rowCount < Vector.BATCH_CAPACITY; next++) {
+                sizes[next] = source.readVarintAsInt();
+                rowCount += changes.countNewRows(next, sizes[next]);
+            }
+            if (hasValues) {
+                VectorCodec.readRows(source, chunk, rowCount);
+                history.stageValues(chunk, rowCount);
+            }
+            int start = 0;
+            for (int i = first; i < next; i++) {
+                int end = start + changes.countNewRows(i, sizes[i]);
+                if (changes.isSelected(i)) {
+                    history.appendRows(changes.keyIds()[i], start, end, sizes[i]);
+                }
+                start = end;
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.state.KeyTable;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+
+/** The runs of the current block, and the number of rows that each key had before it. */
+final class KeyRuns {
+    final KeyTable keys;
+    int rowCount;
+    int runCount;
+    int[] runKeyIds = {};
+
+    /** The first row of each run, followed by {@link #rowCount}. */
+    int[] runStarts = {};
+
+    int[] runsByRow = {};
+
+    private long[] keyRowCounts = {};
+    private long[] runOrdinals = {};
+
+    KeyRuns(List<SqlType> keyTypes) {
+        keys = new KeyTable(keyTypes);
+    }
+
+    void beginBlock(Vector[] keyColumns, int blockRowCount) {
+        rowCount = blockRowCount;
+        if (runStarts.length <= rowCount) {
+            int capacity = Math.max(rowCount + 1, runStarts.length * 2);
+            runStarts = new int[capacity];
+            runKeyIds = new int[capacity];
+            runsByRow = new int[capacity];
+            runOrdinals = new long[capacity];
+        }
+        internKeys(keyColumns, rowCount, runsByRow);
+        replaceKeyIdsByRuns();
+        for (int run = 0; run < runCount; run++) {
+            runOrdinals[run] = keyRowCounts[runKeyIds[run]];
+        }
+    }
+
+    void finishBlock() {
+        for (int run = 0; run < runCount; run++) {
+            if (keyRowCounts[runKeyIds[run]] != runOrdinals[run]) {
+                throw new IllegalStateException(
+                        "row " + runStarts[run] + " is not adjacent to the earlier rows of its key");
+            }
+            addRows(runKeyIds[run], runStarts[run + 1] - runStarts[run]);
+        }
+    }
+
+    void internKeys(Vector[] keyColumns, int count, int[] keyIds) {
+        keys.internKeys(keyColumns, count, keyIds);
+        keyRowCounts = LongArrays.grow(keyRowCounts, keys.size());
+    }
+
+    long getKeyRowCount(int keyId) {
+        return keyRowCounts[keyId];
+    }
+
+    void addRows(int keyId, long count) {
+        keyRowCounts[keyId] += count;
+    }
+
+    long getRetainedBytes() {
+        return keys.getRetainedBytes() + (long) keyRowCounts.length * Long.BYTES;
+    }
+
+    /** Has no branch on the data, because the lengths of short runs are unpredictable. */
+    private void replaceKeyIdsByRuns() {
+        int count = 0;
+        int previousKeyId = -1;
+        for (int row = 0; row < rowCount; row++) {
+            int keyId = runsByRow[row];
+            runStarts[count] = row;
+            runKeyIds[count] = keyId;
+            count += ((keyId - previousKeyId) | (previousKeyId - keyId)) >>> 31;
+            runsByRow[row] = count - 1;
+            previousKeyId = keyId;
+        }
+        runStarts[count] = rowCount;
+        runCount = count;
+    }
+}

@@ -1,0 +1,49 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Parts of a snapshot that a reader finds by name, and otherwise skips. Several names may denote one section.
+ *
+ * <pre>
+ * section: | name count: varint | names: strings | length: int32 | contents |
+ * </pre>
+ */
+final class NamedSections {
+    private final Map<String, ByteSlice> sections = new HashMap<>();
+
+    /** Indexes the sections in the rest of {@code source}. */
+    NamedSections(ByteReader source) {
+        while (source.getRemaining() > 0) {
+            String[] names = new String[source.readVarintAsInt()];
+            Arrays.setAll(names, _ -> source.readString());
+            ByteSlice contents = source.readBytes(source.readInt());
+            Arrays.stream(names).forEach(name -> sections.put(name, contents));
+        }
+    }
+
+    static void writeSection(ByteWriter target, Collection<String> names, Runnable contentWriter) {
+        target.writeVarint(names.size());
+        names.forEach(target::writeString);
+        target.writeInt(0);
+        int start = target.getLength();
+        contentWriter.run();
+        ByteWriter.putInt(target.getArray(), start - Integer.BYTES, target.getLength() - start);
+    }
+
+    /** Returns a reader of the section that has any of {@code names}. */
+    Optional<ByteReader> findSection(Collection<String> names) {
+        return names.stream()
+                .filter(sections::containsKey)
+                .findFirst()
+                .map(sections::get)
+                .map(ByteReader::new);
+    }
+}

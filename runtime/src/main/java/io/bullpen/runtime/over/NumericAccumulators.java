@@ -1,0 +1,250 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Decimals;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.runtime.state.ExactMoments;
+import io.bullpen.runtime.state.ExactSum;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+
+/** The accumulators whose state is a few numbers. */
+final class NumericAccumulators {
+    private NumericAccumulators() {}
+
+    private static void storeDouble(double value, Vector target, int row) {
+        if (Double.isFinite(value)) {
+            target.getWords()[row] = Double.doubleToRawLongBits(value + 0.0);
+        } else {
+            target.setMark(row, Vector.toMark(EvaluationError.OVERFLOW));
+        }
+    }
+
+    static class Count extends FrameAccumulator.Persistent {
+        long count;
+
+        @Override
+        void addValue(Vector source, int row, int sign) {
+            count += sign;
+        }
+
+        @Override
+        void writeResult(Vector target, int row) {
+            target.getWords()[row] = count;
+        }
+
+        @Override
+        void writeState(ByteWriter target, boolean complete) {
+            target.writeVarint(count);
+        }
+
+        @Override
+        void readState(ByteReader source) {
+            count = source.readVarint();
+        }
+    }
+
+    /** SUM or AVG. */
+    abstract static class Sum extends Count {
+        private final AggregateFunction function;
+
+        Sum(AggregateFunction function) {
+            this.function = function;
+        }
+
+        abstract void writeQuotient(long divisor, Vector target, int row);
+
+        @Override
+        final void writeResult(Vector target, int row) {
+            if (count == 0) {
+                target.setMark(row, Vector.NULL);
+            } else {
+                writeQuotient(function == AggregateFunction.AVG ? count : 1, target, row);
+            }
+        }
+    }
+
+    static final class DoubleSum extends Sum {
+        private final ExactSum sum = new ExactSum();
+
+        DoubleSum(AggregateFunction function) {
+            super(function);
+        }
+
+        @Override
+        void addValue(Vector source, int row, int sign) {
+            count += sign;
+            sum.add(sign * Double.longBitsToDouble(source.getWords()[row]));
+        }
+
+        @Override
+        void writeQuotient(long divisor, Vector target, int row) {
+            storeDouble(sum.roundToDouble() / (double) divisor, target, row);
+        }
+
+        @Override
+        void writeState(ByteWriter target, boolean complete) {
+            super.writeState(target, complete);
+            sum.writeTo(target);
+        }
+
+        @Override
+        void readState(ByteReader source) {
+            super.readState(source);
+            sum.clear();
+            sum.addFrom(source);
+        }
+
+        @Override
+        long getRetainedBytes() {
+            return OBJECT_BYTES + sum.getRetainedBytes();
+        }
+    }
+
+    /** A 192-bit two's-complement sum, so that only the final value can overflow. */
+    static final class IntegerSum extends Sum {
+        private final int scale;
+        private long low;
+        private long high;
+        private long top;
+
+        IntegerSum(AggregateFunction function, int scale) {
+            super(function);
+            this.scale = scale;
+        }
+
+        @Override
+        void addValue(Vector source, int row, int sign) {
+            count += sign;
+            // Subtraction adds the complement and a carry.
+            long complement = sign >> 1;
+            long addendLow = source.getWords()[row] ^ complement;
+            long addendHigh = source.getHighWord(row) ^ complement;
+            long newLow = low + addendLow - complement;
+            long newHigh = high + addendHigh + getCarry(low, addendLow, newLow);
+            top += (addendHigh >> 63) + getCarry(high, addendHigh, newHigh);
+            low = newLow;
+            high = newHigh;
+        }
+
+        @Override
+        void writeQuotient(long divisor, Vector target, int row) {
+            if (top != high >> 63) {
+                byte[] bytes = ByteBuffer.allocate(3 * Long.BYTES)
+                        .putLong(top)
+                        .putLong(high)
+                        .putLong(low)
+                        .array();
+                BigDecimal sum = new BigDecimal(new BigInteger(bytes), scale);
+                Decimals.store(
+                        sum.divide(BigDecimal.valueOf(divisor), target.getType().scale(), RoundingMode.HALF_UP),
+                        target,
+                        row);
+            } else if (divisor == 1) {
+                Decimals.rescale(high, low, scale, target, row);
+            } else {
+                Decimals.divide(high, low, scale, 0, divisor, 0, target, row);
+            }
+        }
+
+        @Override
+        void writeState(ByteWriter target, boolean complete) {
+            super.writeState(target, complete);
+            target.writeVarint(low);
+            target.writeVarint(high);
+            target.writeVarint(top);
+        }
+
+        @Override
+        void readState(ByteReader source) {
+            super.readState(source);
+            low = source.readVarint();
+            high = source.readVarint();
+            top = source.readVarint();
+        }
+
+        private static long getCarry(long left, long right, long sum) {
+            return ((left & right) | ((left | right) & ~sum)) >>> 63;
+        }
+    }
+
+    static final class Variance extends FrameAccumulator.Persistent {
+        private final ExactMoments moments = new ExactMoments();
+        private final AggregateFunction function;
+        private final int scale;
+        private final ExactSum scratch;
+
+        Variance(AggregateFunction function, int scale, ExactSum scratch) {
+            this.function = function;
+            this.scale = scale;
+            this.scratch = scratch;
+        }
+
+        @Override
+        void addValue(Vector source, int row, int sign) {
+            moments.addValue(source, row, sign);
+        }
+
+        @Override
+        void writeResult(Vector target, int row) {
+            moments.writeVariance(function, scale, scratch, target, row);
+        }
+
+        @Override
+        void writeState(ByteWriter target, boolean complete) {
+            moments.writeTo(target);
+        }
+
+        @Override
+        void readState(ByteReader source) {
+            moments.clear();
+            moments.addFrom(source);
+        }
+
+        @Override
+        long getRetainedBytes() {
+            return OBJECT_BYTES + moments.getRetainedBytes();
+        }
+    }
+
+    static final class ExponentialAverage extends Count {
+        private final double alpha;
+        private double average;
+
+        ExponentialAverage(double alpha) {
+            this.alpha = alpha;
+        }
+
+        @Override
+        void addValue(Vector source, int row, int sign) {
+            double value = Double.longBitsToDouble(source.getWords()[row]);
+            average = count++ == 0 ? value : alpha * value + (1 - alpha) * average;
+        }
+
+        @Override
+        void writeResult(Vector target, int row) {
+            if (count == 0) {
+                target.setMark(row, Vector.NULL);
+            } else {
+                storeDouble(average, target, row);
+            }
+        }
+
+        @Override
+        void writeState(ByteWriter target, boolean complete) {
+            super.writeState(target, complete);
+            target.writeLong(Double.doubleToRawLongBits(average));
+        }
+
+        @Override
+        void readState(ByteReader source) {
+            super.readState(source);
+            average = Double.longBitsToDouble(source.readLong());
+        }
+    }
+}

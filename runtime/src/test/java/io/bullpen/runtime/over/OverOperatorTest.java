@@ -1,0 +1,273 @@
+package io.bullpen.runtime.over;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Hashing;
+import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
+import io.bullpen.runtime.OperatorHarness;
+import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.RandomValues;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class OverOperatorTest {
+    private static final List<ColumnReference> ARGUMENTS = Stream.of(
+                    SqlType.DOUBLE,
+                    SqlType.INT,
+                    SqlType.BIGINT,
+                    SqlType.ofDecimal(18, 4),
+                    SqlType.ofDecimal(38, 8),
+                    SqlType.BOOLEAN,
+                    SqlType.VARCHAR)
+            .map(type -> new ColumnReference(type.toString(), type))
+            .toList();
+    private static final int NUMERIC_ARGUMENT_COUNT = 5;
+    private static final ColumnReference INTEGER = ARGUMENTS.get(2);
+    private static final ColumnReference TEXT = ARGUMENTS.getLast();
+    private static final Step STEP = new Step(Position.BEGINNING, Position.BEGINNING, false);
+
+    @Test
+    void matchesNaiveFramesAcrossRestoresAndPlanChanges() {
+        for (int seed = 0; seed < 250; seed++) {
+            new Scenario(seed).runSteps();
+        }
+    }
+
+    @Test
+    void includesPeersThatSpanSeveralBatches() {
+        int rowCount = 3 * Vector.BATCH_CAPACITY;
+        OperatorHarness<OverOperator> harness =
+                createHarness(OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, 0), 0));
+        harness.feedRows(Collections.nCopies(rowCount, Map.of(PhysicalOperator.TIME.name(), 5L, INTEGER.name(), 2L)));
+        assertThat(harness.finishStep(STEP)).hasSize(rowCount).containsOnly(Arrays.asList(null, 2L * rowCount));
+    }
+
+    @Test
+    void roundsAveragesOnBothSidesOfTheReciprocalLimits() {
+        Random random = new Random(1);
+        for (long bound : new long[] {3, 270_000, 1_000_000, 1L << 40}) {
+            OperatorHarness<OverOperator> harness = createHarness(
+                    OverPlans.createCall(AggregateFunction.AVG, INTEGER, new Frame(Frame.Unit.ROWS, 9_000), 0));
+            long[] values = random.longs(9_000, -bound, 2).toArray();
+            harness.feedRows(Arrays.stream(values)
+                    .mapToObj(value -> Map.<String, Object>of(INTEGER.name(), value))
+                    .toList());
+            List<List<Object>> results = harness.finishStep(STEP);
+            Arrays.parallelPrefix(values, Long::sum);
+            for (int row = 0; row < values.length; row++) {
+                assertThat(results.get(row).getLast())
+                        .isEqualTo(BigDecimal.valueOf(values[row])
+                                .divide(BigDecimal.valueOf(row + 1L), 6, RoundingMode.HALF_UP));
+            }
+        }
+    }
+
+    @Test
+    void releasesStringsThatLeftTheFrames() {
+        OperatorHarness<OverOperator> harness = createHarness(
+                OverPlans.createCall(AggregateFunction.MIN, TEXT, new Frame(Frame.Unit.ROWS, 2), 0),
+                OverPlans.createCall(
+                        AggregateFunction.FIRST_VALUE, TEXT, new Frame(Frame.Unit.ROWS, Frame.UNBOUNDED), 0));
+        IntFunction<String> texts = index -> "x".repeat(10_000) + (10_000 + index);
+        for (int i = 0; i < 2_000; i++) {
+            harness.feedRows(List.of(Map.of(TEXT.name(), texts.apply(i))));
+            assertThat(harness.finishStep(STEP).getFirst())
+                    .containsExactly(null, texts.apply(Math.max(0, i - 2)), texts.apply(0));
+        }
+        assertThat(harness.getOperator().getRetainedBytes()).isLessThan(4 << 20);
+    }
+
+    @Test
+    void writesOnlyAppendedRowsToADelta() {
+        OperatorHarness<OverOperator> harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 5_000), 0));
+        Map<String, Object> row = Map.of(INTEGER.name(), 1L << 40);
+        harness.feedRows(Collections.nCopies(8_000, row));
+        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(5_000, 5_300);
+        harness.feedRows(Collections.nCopies(10, row));
+        assertThat(writeState(harness.getOperator()::writeDelta).length()).isLessThan(300);
+    }
+
+    private static ByteSlice writeState(Consumer<ByteWriter> writer) {
+        ByteWriter state = new ByteWriter();
+        writer.accept(state);
+        return state.toSlice();
+    }
+
+    private static OperatorHarness<OverOperator> createHarness(StartedCall... calls) {
+        return createHarness(new Random(1), List.of(), List.of(calls));
+    }
+
+    private static OperatorHarness<OverOperator> createHarness(
+            Random random, List<Expression> keys, Collection<StartedCall> calls) {
+        List<ColumnReference> outputs = Stream.concat(
+                        Stream.of(OverPlans.KEY),
+                        calls.stream().map(started -> started.call().aggregate().toReference()))
+                .toList();
+        return new OperatorHarness<>(
+                random,
+                (binder, consumer) -> new OverOperator(OverPlans.createPlan(keys, calls), binder, consumer),
+                outputs);
+    }
+
+    private record Task(OperatorHarness<OverOperator> harness, List<ByteSlice> parts) {}
+
+    /** Random steps, between which calls come and go and the keys move to another number of tasks. */
+    private static final class Scenario {
+        private final int seed;
+        private final Random random;
+        private final Set<StartedCall> calls = new LinkedHashSet<>();
+        private final Map<String, List<Map<String, Object>>> rowsByKey = new HashMap<>();
+        private List<Task> tasks = List.of();
+        private long timeNanos;
+        private double nullProbability;
+        private double extremeProbability;
+
+        Scenario(int seed) {
+            this.seed = seed;
+            random = new Random(Hashing.mixWord(seed));
+        }
+
+        void runSteps() {
+            for (int step = 0; step < 16; step++) {
+                if (step == 0 || random.nextInt(4) == 0) {
+                    changePlan();
+                }
+                if (random.nextInt(6) == 0) {
+                    nullProbability = random.nextInt(3) * 0.4;
+                    extremeProbability = random.nextInt(2) * random.nextDouble();
+                }
+                for (int taskIndex = 0; taskIndex < tasks.size(); taskIndex++) {
+                    runStep(taskIndex);
+                }
+            }
+        }
+
+        private void runStep(int taskIndex) {
+            List<String> keys = Arrays.asList(null, "a", "b", "c");
+            Collections.shuffle(keys, random);
+            List<Map<String, Object>> input = new ArrayList<>();
+            List<List<Object>> expected = new ArrayList<>();
+            for (String key : keys) {
+                if (getOwner(key) == taskIndex) {
+                    List<Map<String, Object>> keyRows = rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+                    int first = keyRows.size();
+                    Stream.generate(() -> drawRow(key))
+                            .limit(random.nextInt(random.nextInt(6) == 0 ? 30 : 3))
+                            .forEach(keyRows::add);
+                    input.addAll(keyRows.subList(first, keyRows.size()));
+                    IntStream.range(first, keyRows.size())
+                            .forEach(index -> expected.add(Stream.concat(
+                                            Stream.of(key),
+                                            calls.stream().map(call -> NaiveFrames.evaluateCall(call, keyRows, index)))
+                                    .toList()));
+                }
+            }
+            timeNanos++;
+            Task task = tasks.get(taskIndex);
+            task.harness().feedRows(input);
+            assertThat(task.harness().finishStep(STEP))
+                    .as("seed %d, calls %s", seed, calls)
+                    .isEqualTo(expected);
+            if (random.nextInt(5) == 0) {
+                task.parts().clear();
+            }
+            OverOperator operator = task.harness().getOperator();
+            task.parts().add(writeState(task.parts().isEmpty() ? operator::writeSnapshot : operator::writeDelta));
+        }
+
+        private void changePlan() {
+            List<StartedCall> previous = List.copyOf(calls);
+            calls.removeIf(_ -> random.nextInt(3) == 0);
+            for (int i = 0; i < 4; i++) {
+                calls.add(drawCall());
+                if (i < previous.size()) {
+                    OverCall call =
+                            previous.get(random.nextInt(previous.size())).call();
+                    calls.add(OverPlans.createCall(
+                            call.aggregate().function(),
+                            (ColumnReference) call.aggregate().argument(),
+                            call.frame(),
+                            timeNanos));
+                }
+            }
+            List<Task> writers = tasks;
+            tasks = Stream.generate(
+                            () -> new Task(createHarness(random, List.of(OverPlans.KEY), calls), new ArrayList<>()))
+                    .limit(random.nextInt(1, 3))
+                    .toList();
+            IntStream.range(0, tasks.size())
+                    .forEach(taskIndex -> writers.forEach(writer -> restoreTask(taskIndex, writer)));
+        }
+
+        private void restoreTask(int taskIndex, Task writer) {
+            StatefulOperator.KeyFilter filter = (keys, keyCount) -> IntStream.range(0, keyCount)
+                    .filter(row -> getOwner(keys[0].getObject(row)) == taskIndex)
+                    .toArray();
+            tasks.get(taskIndex).harness().getOperator().restoreState(writer.parts(), filter);
+        }
+
+        private int getOwner(Object key) {
+            return Objects.hashCode(key) % tasks.size();
+        }
+
+        private StartedCall drawCall() {
+            AggregateFunction function = AggregateFunction.values()[random.nextInt(AggregateFunction.values().length)];
+            ColumnReference argument = switch (function) {
+                case EMA -> ARGUMENTS.getFirst();
+                case SUM, AVG, VAR_POP, VAR_SAMP -> ARGUMENTS.get((seed + random.nextInt(2)) % NUMERIC_ARGUMENT_COUNT);
+                case COUNT -> random.nextBoolean() ? null : ARGUMENTS.get(seed % ARGUMENTS.size());
+                default -> ARGUMENTS.get(random.nextInt(ARGUMENTS.size()));
+            };
+            boolean lag = function == AggregateFunction.LAG;
+            Frame.Unit unit = lag || seed % 2 == 0 || random.nextBoolean() ? Frame.Unit.ROWS : Frame.Unit.RANGE;
+            boolean unbounded = function == AggregateFunction.EMA || (!lag && random.nextInt(5) == 0);
+            return OverPlans.createCall(
+                    function,
+                    argument,
+                    new Frame(unit, unbounded ? Frame.UNBOUNDED : random.nextInt(1 << random.nextInt(7))),
+                    timeNanos);
+        }
+
+        private Map<String, Object> drawRow(String key) {
+            timeNanos += random.nextInt(2);
+            Map<String, Object> row = new HashMap<>();
+            row.put(OverPlans.KEY.name(), key);
+            row.put(PhysicalOperator.TIME.name(), timeNanos);
+            for (ColumnReference argument : ARGUMENTS) {
+                if (random.nextDouble() >= nullProbability) {
+                    row.put(argument.name(), RandomValues.drawValue(random, argument.type(), extremeProbability));
+                }
+            }
+            return row;
+        }
+    }
+}
