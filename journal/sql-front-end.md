@@ -33,6 +33,10 @@ The binder inlines subquery columns instead of stacking projections. Whether a c
 bound or a rank is then a comparison of two expressions, and needs no lineage pass. The cost is that 60 nested
 `SELECT i + i AS i` describe 2^60 terms, so every call is checked against a size limit as it is built.
 
+Splitting, parsing and binding `standard.sql` took 1,039, 968 and 1,424 ms of thread CPU time in three new JVMs, and 252,
+300 and 215 ms on their second pass, on the same machine under load. 40,000 random edits of the examples in
+`docs/sql.md` each gave a plan or an error with a position (`-Dmutation.count=40000`).
+
 ## What went wrong
 
 - `('-0.000012'::numeric)`, which is how the JDBC driver inlines a decimal, became 0: plain `DECIMAL` has scale 0 in

@@ -9,23 +9,37 @@ exit_with_error() {
     exit 1
 }
 
+# Holds the lock $1 until the calling shell exits. The lock is a symbolic link to its owner's process ID.
+acquire_lock() {
+    local lock=$1 owner
+    mkdir -p "${lock%/*}"
+    [[ -w ${lock%/*} ]] || exit_with_error "cannot write to ${lock%/*}; change its permissions"
+    until ln -s "$$" "$lock" 2>/dev/null; do
+        owner=$(readlink "$lock" || true)
+        if [[ -n $owner ]] && ! kill -0 "$owner" 2>/dev/null; then
+            rm -f "$lock"
+        fi
+        sleep 0.2
+    done
+    held_lock=$lock
+    trap 'rm -f "$held_lock"' EXIT
+}
+
 # Installs the conda-forge package $2 as $CACHE_DIRECTORY/$1 unless it is there. $3 is what to install otherwise.
-install_package() {
-    local link=$CACHE_DIRECTORY/$1 package=$2 description=$3 installer prefix
-    [[ ! -d $link ]] || return 0
+install_package() (
+    local prefix=$CACHE_DIRECTORY/$1 package=$2 description=$3 installer
+    [[ ! -f $prefix/complete ]] || exit 0
     installer=$(command -v micromamba || command -v conda) ||
         exit_with_error "install $description, or install micromamba so that it can be downloaded"
-    echo "bullpen: installing $package from conda-forge into $link" >&2
-    mkdir -p "$CACHE_DIRECTORY"
-    # An environment cannot be moved, so a link publishes it once it is complete.
-    prefix=$link.$$
-    if ! "$installer" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$package" \
-        >&2 </dev/null; then
-        rm -rf "$prefix"
-        exit_with_error "could not download $package; install $description"
-    fi
-    ln -sfn "$prefix" "$link"
-}
+    acquire_lock "$prefix.lock"
+    [[ ! -f $prefix/complete ]] || exit 0
+
+    echo "bullpen: installing $package from conda-forge into $prefix" >&2
+    rm -rf "$prefix"
+    "$installer" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$package" \
+        >&2 </dev/null || exit_with_error "could not download $package; install $description"
+    touch "$prefix/complete"
+)
 
 # Prints the home directory of the first JDK that has the required version, or nothing.
 find_jdk() {
@@ -33,7 +47,7 @@ find_jdk() {
     compiler=$(readlink -f "$(command -v javac)" || true)
     for home in "${JAVA_HOME:-}" "${compiler%/bin/javac}" /usr/lib/jvm/* /usr/java/* /opt/java/* \
         /Library/Java/JavaVirtualMachines/*/Contents/Home /opt/homebrew/opt/openjdk*/libexec/*/Contents/Home \
-        ~/.sdkman/candidates/java/* ~/.jdks/* "$CACHE_DIRECTORY/jdk-$JDK_VERSION/lib/jvm"; do
+        ~/.sdkman/candidates/java/* ~/.jdks/*; do
         if [[ -x $home/bin/javac ]] && grep -qs "^JAVA_VERSION=\"${JDK_VERSION}[.\"]" "$home/release"; then
             echo "$home"
             return

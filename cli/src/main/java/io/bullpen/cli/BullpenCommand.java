@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -59,9 +58,10 @@ public final class BullpenCommand {
     }
 
     /** Returns the message of an expected failure. Any other failure is a defect, and needs its stack trace. */
-    private static Optional<String> findUserMessage(@Nullable Throwable failure) {
+    private static Optional<String> findUserMessage(Throwable failure) {
         return switch (failure) {
-            case CompletionException _, ExecutionException _ -> findUserMessage(failure.getCause());
+            case CompletionException _, ExecutionException _ ->
+                Optional.ofNullable(failure.getCause()).flatMap(BullpenCommand::findUserMessage);
             case NoSuchFileException missing -> Optional.of(missing.getFile() + " does not exist");
             case FileSystemException _ -> Optional.of("cannot access " + failure.getMessage());
             case UncheckedIOException wrapper
@@ -72,7 +72,7 @@ public final class BullpenCommand {
                     SQLException _,
                     UncheckedIOException _,
                     IllegalArgumentException _ -> Optional.ofNullable(failure.getMessage());
-            case null, default -> Optional.empty();
+            default -> Optional.empty();
         };
     }
 

@@ -66,6 +66,7 @@ class ExpressionTranslationTest {
             TRIM(BOTH 'x' FROM s); RTRIM(LTRIM(s, 'x'), 'x')
             SUBSTRING(s FROM 2 FOR i); SUBSTR(s, 2, i)
             CEILING(d); CEIL(d)
+            POSITION((s || 'x') IN s); POSITION(CONCAT(s, 'x') IN s)
             FLOOR(t TO HOUR); DATE_TRUNC('hour', t)
             EXTRACT(HOUR FROM t); HOUR(t)
             TIMESTAMPADD(MINUTE, -90, t); t + INTERVAL -'1:30' HOUR TO MINUTE

@@ -39,7 +39,7 @@ final class QueryNormalizer {
             natural, not, null, offset, on, or, order, outer, over, preceding, qualify, right, select, table, then,
             true, union, unknown, using, values, when, where, window, with""");
     private static final Set<String> KEYWORD_PAIRS = splitList("""
-            cast (, ceil (, ceiling (, extract (, filter (, floor (, position (, substring (, trim (, ( both,
+            cast (, ceil (, ceiling (, extract (, filter (, floor (, substring (, trim (, ( both,
             ( leading, ( trailing, as of, current row, fetch first, fetch next, for system_time, ignore nulls,
             nulls first, nulls last, partition by, respect nulls, row only, rows only, unbounded following,
             unbounded preceding""");
@@ -95,6 +95,9 @@ final class QueryNormalizer {
             SqlType type =
                     SqlType.ofTimestamp(Timestamps.computePrecision(Timestamps.parseTimestamp(cursor.readToken())));
             appendOperand("CAST(%s AS \"%s\")".formatted(SqlScript.quoteString(next.value()), type), word);
+        } else if (word.matches("in") && isInCall("position")) {
+            // Calcite's own syntax for POSITION allows no operator in the first argument.
+            lines.add(new Line(",", word));
         } else if (isKeyword(previous, word, next)) {
             normalizeSymbol(previous, word);
         } else {
