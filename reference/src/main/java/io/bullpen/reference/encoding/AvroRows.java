@@ -65,7 +65,7 @@ final class AvroRows {
             case DECIMAL -> {
                 byte[] unscaled = readBytes(decoder, column, recordLength);
                 ColumnValues.checkValue(unscaled.length > 0, column);
-                yield ColumnValues.convertNumber(new BigDecimal(new BigInteger(unscaled), type.scale()), column);
+                yield ColumnValues.convertNumber(createDecimal(new BigInteger(unscaled), type.scale()), column);
             }
             case VARCHAR -> ColumnValues.decodeUtf8(readBytes(decoder, column, recordLength));
             case TIMESTAMP ->
@@ -84,6 +84,13 @@ final class AvroRows {
             case VARCHAR -> encoder.writeString((String) value);
             case TIMESTAMP -> encoder.writeLong(Math.floorDiv((Long) value, getUnitNanos(type)));
         }
+    }
+
+    /** A decimal that is created from a long takes a third of the memory. */
+    private static BigDecimal createDecimal(BigInteger unscaled, int scale) {
+        return unscaled.bitLength() < Long.SIZE
+                ? BigDecimal.valueOf(unscaled.longValue(), scale)
+                : new BigDecimal(unscaled, scale);
     }
 
     /** Checks the length first, so that a corrupt record cannot cause a large allocation. */

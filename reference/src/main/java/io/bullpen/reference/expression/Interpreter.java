@@ -56,6 +56,17 @@ public record Interpreter(List<String> columnNames) {
 
     private static Evaluator bindStrictCall(Call call, List<Evaluator> arguments) {
         Function<Object[], Object> function = StrictFunctions.resolveFunction(call);
+        if (arguments.size() == 2 && call.arguments().getLast() instanceof Literal literal && literal.text() != null) {
+            // Most of the time of a run goes to comparisons with a constant, which needs no check.
+            Evaluator operand = arguments.getFirst();
+            Object constant = literal.toValue();
+            return row -> {
+                Object value = operand.evaluateRow(row);
+                return (value == null || value instanceof EvaluationError)
+                        ? value
+                        : function.apply(new Object[] {value, constant});
+            };
+        }
         return row -> applyStrictly(function, Evaluator.evaluateAll(arguments, row));
     }
 

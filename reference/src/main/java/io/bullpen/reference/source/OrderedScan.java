@@ -8,6 +8,7 @@ import io.bullpen.reference.store.RecordStore;
 import io.bullpen.reference.store.TopicCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +119,11 @@ public final class OrderedScan {
             }
         }
         rows.removeIf(row -> row.timeNanos() >= limitNanos);
-        partition.rows().addAll(selector.apply(rows));
+        for (EventRow row : selector.apply(rows)) {
+            // Every query compares the same few strings, and would otherwise keep copies of them in its state.
+            Arrays.asList(row.values()).replaceAll(value -> value instanceof String text ? text.intern() : value);
+            partition.rows().add(row);
+        }
     }
 
     private void releaseRows(long watermarkNanos) {

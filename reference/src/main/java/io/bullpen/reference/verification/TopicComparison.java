@@ -45,6 +45,9 @@ final class TopicComparison {
         this.normalizer = normalizer;
         cursor = new TopicCursor(context.store(), topic, context.getRanges(topic));
         matcher = new SequenceMatcher(context.getRanges(topic).size(), valueFormatter);
+        if (context.getRanges(topic).stream().anyMatch(range -> range.start() > 0)) {
+            matcher.reportDifference(null, "retention has removed the first records, so it cannot be compared");
+        }
     }
 
     /** Compares the sequence of values of each record key. */
