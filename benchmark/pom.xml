@@ -23,6 +23,18 @@
       <artifactId>bullpen-reference</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -36,6 +36,8 @@ final class BrokerProperties {
                                 settings.controllerPort()));
         setProperty("controller.listener.names", CONTROLLER_LISTENER);
         setProperty("controller.quorum.voters", String.join(",", settings.quorum()));
+        // Each topic creation would otherwise wait 25 ms for more metadata records.
+        setProperty("controller.quorum.append.linger.ms", 0);
         setProperty("auto.create.topics.enable", false);
         // The operating system then sizes the buffers. Kafka's 100 KB would split each request into dozens of reads.
         setProperty("socket.send.buffer.bytes", -1);

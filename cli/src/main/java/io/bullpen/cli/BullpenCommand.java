@@ -1,5 +1,8 @@
 package io.bullpen.cli;
 
+import io.bullpen.benchmark.BenchmarkException;
+import io.bullpen.cli.bench.BenchCommand;
+import io.bullpen.cli.bench.DemoCommand;
 import io.bullpen.cli.client.SqlCommand;
 import io.bullpen.cli.generate.GenerateCommand;
 import io.bullpen.cli.node.BrokerCommand;
@@ -30,9 +33,11 @@ import picocli.CommandLine.Command;
         usageHelpAutoWidth = true,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             SqlCommand.class,
             GenerateCommand.class,
+            BenchCommand.class,
             VerifyCommand.class,
             ReferenceCommand.class,
             CoordinatorCommand.class,
@@ -67,6 +72,7 @@ public final class BullpenCommand {
             case UncheckedIOException wrapper
             when wrapper.getCause() instanceof FileSystemException cause -> findUserMessage(cause);
             case CommandException _,
+                    BenchmarkException _,
                     QueryException _,
                     LogException _,
                     SQLException _,

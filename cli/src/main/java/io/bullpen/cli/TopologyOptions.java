@@ -2,6 +2,7 @@ package io.bullpen.cli;
 
 import io.bullpen.cli.local.ClusterTopology;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -37,8 +38,18 @@ public final class TopologyOptions {
     @Option(
             names = "--sync",
             negatable = true,
-            description = "Make a single broker sync each write to disk. Default: on.")
+            description = "Make a single broker sync each write to disk. Default: on, except in a temporary cluster.")
     private @Nullable Boolean sync;
+
+    @Option(
+            names = "--pin-workers",
+            negatable = true,
+            description = "Confine each worker to one core per thread, with taskset. Default: off.")
+    private @Nullable Boolean pinWorkers;
+
+    public Optional<Integer> findBasePort() {
+        return Optional.ofNullable(basePort);
+    }
 
     public ClusterTopology applyTo(ClusterTopology base) {
         if (brokerCount != null && externalKafka != null) {
@@ -52,6 +63,7 @@ public final class TopologyOptions {
                 Objects.requireNonNullElse(basePort, base.basePort()),
                 threadCount != null ? threadCount : base.threadCount(),
                 workerHeap != null ? workerHeap : base.workerHeap(),
-                sync != null ? sync : base.sync());
+                sync != null ? sync : base.sync(),
+                pinWorkers != null ? pinWorkers : base.pinWorkers());
     }
 }

@@ -1,6 +1,5 @@
 package io.bullpen.cli.generate;
 
-import io.bullpen.cli.BullpenCommand;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import java.io.IOException;
@@ -19,8 +18,8 @@ final class TradeOptions {
     @Option(
             names = "--symbols-file",
             paramLabel = "FILE",
-            description = "A CSV file whose first column lists symbols, the most traded first.")
-    private Path symbolsFile = BullpenCommand.getWorkloadDirectory().resolve("symbols.csv");
+            description = "A CSV file whose first column lists symbols, the most traded first. Default: symbols.csv.")
+    private @Nullable Path symbolsFile;
 
     @Option(names = "--symbols", paramLabel = "N", description = "The number of symbols. Default: all in the file.")
     private @Nullable Integer symbolCount;
@@ -67,8 +66,9 @@ final class TradeOptions {
             description = "A side; an empty name is NULL. May be repeated.")
     private @Nullable List<String> sides;
 
-    SymbolMix readSymbols() throws IOException {
-        List<String> names = SymbolMix.readNames(symbolsFile);
+    SymbolMix readSymbols(Path workloadDirectory) throws IOException {
+        List<String> names =
+                SymbolMix.readNames(Objects.requireNonNullElse(symbolsFile, workloadDirectory.resolve("symbols.csv")));
         return new SymbolMix(
                 symbolCount == null ? names : SymbolMix.resizeNames(names, symbolCount),
                 zipfExponent,

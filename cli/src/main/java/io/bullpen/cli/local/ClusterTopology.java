@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount the task threads of each worker
  * @param workerHeap a size in the syntax of {@code -Xmx}
  * @param sync true if a single broker syncs each write to disk; three or more replicate it instead
+ * @param pinWorkers true to give each task thread a core, which the other nodes avoid
  */
 public record ClusterTopology(
         int workerCount,
@@ -23,7 +24,8 @@ public record ClusterTopology(
         int basePort,
         @Nullable Integer threadCount,
         @Nullable String workerHeap,
-        boolean sync) {
+        boolean sync,
+        boolean pinWorkers) {
     public ClusterTopology {
         requireRange("--workers", workerCount, 0, 1_000);
         requireRange("--coordinators", coordinatorCount, 1, 5);
@@ -38,7 +40,12 @@ public record ClusterTopology(
 
     public static ClusterTopology createDefault() {
         return new ClusterTopology(
-                Runtime.getRuntime().availableProcessors() < 4 ? 1 : 2, 1, 1, null, 7400, null, null, true);
+                Runtime.getRuntime().availableProcessors() < 4 ? 1 : 2, 1, 1, null, 7400, null, null, true, false);
+    }
+
+    /** Returns the defaults of a cluster whose data will be deleted, so it need not sync. */
+    public static ClusterTopology createTemporary(int basePort) {
+        return new ClusterTopology(createDefault().workerCount(), 1, 1, null, basePort, null, null, false, false);
     }
 
     public int resolveThreadCount() {

@@ -1,6 +1,7 @@
 package io.bullpen.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.bullpen.cli.CommandException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +28,23 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         String extra = System.getenv().getOrDefault("BULLPEN_" + node.role() + "_JAVA_OPTIONS", "");
         Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(options::add);
         return options;
+    }
+
+    /** Returns the command that precedes {@code java}. The JVM then sizes its own threads for the pinned cores. */
+    List<String> listLauncher() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int threadCount = topology.resolveThreadCount();
+        int spareCount = coreCount - topology.workerCount() * threadCount;
+        if (!topology.pinWorkers() || (node.role() != Role.WORKER && spareCount == 0)) {
+            return List.of();
+        }
+        if (spareCount < 0) {
+            throw new CommandException("--pin-workers needs %d cores, but there are %d; lower --workers or --threads"
+                    .formatted(coreCount - spareCount, coreCount));
+        }
+        int firstCore = node.role() == Role.WORKER ? spareCount + node.index() * threadCount : 0;
+        int endCore = node.role() == Role.WORKER ? firstCore + threadCount : spareCount;
+        return List.of("taskset", "--cpu-list", firstCore + "-" + (endCore - 1));
     }
 
     List<String> listArguments() {

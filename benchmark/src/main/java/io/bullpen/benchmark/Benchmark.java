@@ -1,0 +1,91 @@
+package io.bullpen.benchmark;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.generator.Generator;
+import io.bullpen.generator.options.Destination;
+import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.kafka.KafkaLogService;
+import io.bullpen.reference.verification.OutputVerifier;
+import io.bullpen.reference.verification.VerificationReport;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Runs workloads on one cluster, and verifies them.
+ *
+ * @param connection a connection that uses the simple query protocol
+ * @param conditions facts about the cluster, for the report
+ */
+public record Benchmark(
+        String kafkaAddresses, Connection connection, ClusterProcesses processes, Map<String, Object> conditions) {
+    private static final String SOURCE_COMPRESSION = "lz4";
+
+    /** Leaves the workload's tables, queries and topics in the cluster. {@code progress} gets a line every few seconds. */
+    public Report runWorkload(BenchmarkSettings settings, Consumer<String> progress)
+            throws SQLException, IOException, InterruptedException {
+        try (KafkaLogService log =
+                new KafkaLogService(kafkaAddresses, Map.of("compression.type", SOURCE_COMPRESSION))) {
+            createEmptySource(log, settings.feed().destination());
+            ClusterClient cluster = new ClusterClient(connection);
+            cluster.createTables(settings.workload());
+            BenchmarkRun run = new BenchmarkRun(settings, log, cluster, processes, progress);
+            Measurements measurements = settings.feed().schedule().paced() ? run.runPaced() : run.runPreloaded();
+
+            progress.accept("Comparing the output with the reference");
+            VerificationReport verification = OutputVerifier.verifyOutput(
+                    log, Namespace.DEFAULT, settings.chooseVerification(run.getSentRecordCount()));
+            progress.accept(verification.formatText());
+            return buildReport(describeConditions(settings), verification, measurements);
+        }
+    }
+
+    static Report buildReport(
+            Map<String, Object> conditions, VerificationReport verification, Measurements measurements) {
+        Report report = new Report(verification.isSuccess());
+        conditions.forEach(report.addSection("conditions")::addValue);
+        Report.Section correctness = report.addSection("correctness");
+        correctness.addValue("equals_reference", verification.isSuccess());
+        correctness.addValue("sampled", verification.sample() != null);
+        correctness.addValue("compared_queries", verification.rowCounts().size());
+        correctness.addValue("compared_result_keys", verification.keyCount());
+        correctness.addValue("compared_rows", verification.rowCount());
+        correctness.addValue("compared_late_records", verification.lateCount());
+        if (verification.isSuccess()) {
+            measurements.addFigures(report);
+        } else {
+            correctness.addValue("differences", verification.differences());
+        }
+        return report;
+    }
+
+    private static void createEmptySource(KafkaLogService log, Destination destination) {
+        Generator.createTopic(log, destination, Map.of());
+        if (log.listOffsets(destination.topic()).join().stream().anyMatch(range -> range.end() > 0)) {
+            throw new BenchmarkException("topic \"%s\" already has records; use a new cluster or another --topic"
+                    .formatted(destination.topic()));
+        }
+    }
+
+    private Map<String, Object> describeConditions(BenchmarkSettings settings) {
+        FeedOptions feed = settings.feed();
+        Map<String, Object> all = new LinkedHashMap<>();
+        all.put("workload", settings.workload().name());
+        all.put("queries", settings.workload().queryStatements().size());
+        all.put("feed", feed.schedule().paced() ? "paced" : "preloaded");
+        all.put("rate", feed.schedule().rate());
+        all.put("duration_ms", feed.schedule().duration().toMillis());
+        all.put("format", feed.destination().format().name().toLowerCase(Locale.ROOT));
+        all.put("layout", feed.destination().layout().toString());
+        all.put("source_partitions", feed.destination().partitionCount());
+        all.put("source_compression", SOURCE_COMPRESSION);
+        all.put("symbols", feed.symbols().names().size());
+        all.put("seed", feed.seed());
+        all.putAll(conditions);
+        return all;
+    }
+}

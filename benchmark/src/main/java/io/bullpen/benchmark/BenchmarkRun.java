@@ -1,0 +1,178 @@
+package io.bullpen.benchmark;
+
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.generator.Generator;
+import io.bullpen.kafka.KafkaLogService;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the feed of one benchmark through a cluster whose tables exist, and measures until the output is committed. */
+final class BenchmarkRun {
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+    private static final int SAMPLES_PER_PROGRESS_LINE = 8;
+    private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
+
+    /** How far the last watermark lies after the feed, so that verification covers long windows too. */
+    private static final Duration FINAL_ADVANCE = Duration.ofHours(1);
+
+    private final BenchmarkSettings settings;
+    private final KafkaLogService log;
+    private final ClusterClient cluster;
+    private final ClusterProcesses processes;
+    private final Consumer<String> progress;
+    private final Sampler sampler;
+    private @Nullable LatencyRecorder latency;
+    private @Nullable ResultConsumer consumer;
+
+    BenchmarkRun(
+            BenchmarkSettings settings,
+            KafkaLogService log,
+            ClusterClient cluster,
+            ClusterProcesses processes,
+            Consumer<String> progress) {
+        this.settings = settings;
+        this.log = log;
+        this.cluster = cluster;
+        this.processes = processes;
+        this.progress = progress;
+        sampler = new Sampler(cluster, processes);
+    }
+
+    /** Measures from the end of the warm-up to the end of the feed. Rows that arrive later still count for latency. */
+    Measurements runPaced() throws SQLException, IOException, InterruptedException {
+        Duration creationTime = createQueries();
+        Collection<QueryEntry> queries =
+                CatalogLog.readCatalog(log, Namespace.DEFAULT).join().queries().values().stream()
+                        .filter(query -> query.endNanos() == QueryEntry.NO_END)
+                        .toList();
+        try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
+            Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
+            latency = new LatencyRecorder(
+                    generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
+            try (ResultConsumer results = new ResultConsumer(log.openReader(), queries, latency)) {
+                consumer = results;
+                while (!generator.getCompletion().isDone()) {
+                    takeSample(generator);
+                    Thread.sleep(SAMPLE_INTERVAL);
+                }
+                generator.getCompletion().join();
+                cluster.advanceWatermark(settings.workload().stream(), generator.getEnd());
+                awaitOutput(generator, generator.getEnd());
+                results.drainResults();
+            }
+            return finishRun(
+                    generator,
+                    creationTime,
+                    sample -> sample.time().isAfter(warmUpEnd) && sample.time().isBefore(generator.getEnd()));
+        }
+    }
+
+    /** Measures from the creation of the queries to the commit of the last row. */
+    Measurements runPreloaded() throws SQLException, IOException, InterruptedException {
+        try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
+            while (!generator.getCompletion().isDone()) {
+                generator
+                        .getCompletion()
+                        .copy()
+                        .completeOnTimeout(null, 2, TimeUnit.SECONDS)
+                        .join();
+                progress.accept(String.format(
+                        Locale.ROOT,
+                        "Preloaded %,d events",
+                        generator.getProgress().getTradeCount()));
+            }
+            generator.getCompletion().join();
+            cluster.advanceWatermark(settings.workload().stream(), generator.getEnd());
+            Duration creationTime = createQueries();
+            awaitOutput(generator, generator.getEnd());
+            return finishRun(generator, creationTime, _ -> true);
+        }
+    }
+
+    long getSentRecordCount() {
+        return sampler.getSamples().getLast().sentRecordCount();
+    }
+
+    private Duration createQueries() throws SQLException {
+        progress.accept("Creating %d queries"
+                .formatted(settings.workload().queryStatements().size()));
+        long startNanos = System.nanoTime();
+        cluster.executeStatements(settings.workload().queryStatements());
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    private Measurements finishRun(Generator generator, Duration creationTime, Predicate<Sample> isMeasured)
+            throws SQLException, IOException, InterruptedException {
+        List<Sample> samples = sampler.getSamples().stream().filter(isMeasured).toList();
+        if (samples.size() < 2) {
+            throw new BenchmarkException("the run was too short to measure; use a longer --duration");
+        }
+        Measurements measurements = new Measurements(
+                creationTime,
+                samples,
+                Optional.ofNullable(latency).flatMap(LatencyRecorder::summarizeLatency),
+                generator.getProgress().getMaxLagMillis(),
+                sampler.getCheckpoints(),
+                sampler.getMaxSnapshotMillis(),
+                sampler.countGenerations(),
+                processes.readWorkerPeakMebibytes());
+        Instant finalWatermark = generator.getEnd().plus(FINAL_ADVANCE);
+        cluster.advanceWatermark(settings.workload().stream(), finalWatermark);
+        awaitOutput(generator, finalWatermark);
+        return measurements;
+    }
+
+    private void awaitOutput(Generator generator, Instant watermark) throws SQLException, InterruptedException {
+        Sample lastAdvance = takeSample(generator);
+        while (lastAdvance.committedTime().isBefore(watermark)) {
+            Thread.sleep(SAMPLE_INTERVAL);
+            Sample sample = takeSample(generator);
+            if (sample.committedTime().isAfter(lastAdvance.committedTime())) {
+                lastAdvance = sample;
+            } else if (sample.time().isAfter(lastAdvance.time().plus(STALL_TIMEOUT))) {
+                throw new BenchmarkException("the output has not advanced for %d s; see the logs of the nodes"
+                        .formatted(STALL_TIMEOUT.toSeconds()));
+            }
+        }
+    }
+
+    private Sample takeSample(Generator generator) throws SQLException {
+        long sentCount = IntStream.range(0, settings.feed().destination().partitionCount())
+                .mapToLong(generator.getProgress()::getRecordCount)
+                .sum();
+        Sample sample = sampler.takeSample(sentCount, consumer == null ? 0 : consumer.getCpuSeconds());
+        List<Sample> samples = sampler.getSamples();
+        int previousIndex = samples.size() - 1 - SAMPLES_PER_PROGRESS_LINE;
+        if (previousIndex >= 0 && previousIndex % SAMPLES_PER_PROGRESS_LINE == 0) {
+            printProgress(new SampleInterval(samples.get(previousIndex), sample));
+        }
+        return sample;
+    }
+
+    private void printProgress(SampleInterval recent) {
+        OptionalLong p99Millis = latency == null ? OptionalLong.empty() : latency.takeRecentP99Millis();
+        progress.accept(String.format(
+                Locale.ROOT,
+                "%4.0f s %,11.0f events/s %,11.0f rows/s   lag %,11d%s",
+                new SampleInterval(sampler.getSamples().getFirst(), recent.last()).getSeconds(),
+                recent.computeRate(Sample::readRecordCount),
+                recent.computeRate(sample -> (double) sample.counters().outputRows()),
+                recent.last().getLag(),
+                p99Millis.isPresent() ? "   p99 latency " + p99Millis.getAsLong() + " ms" : ""));
+    }
+}

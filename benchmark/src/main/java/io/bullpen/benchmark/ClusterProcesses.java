@@ -1,0 +1,41 @@
+package io.bullpen.benchmark;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The processes of a cluster that run on this machine. */
+public record ClusterProcesses(
+        List<ProcessHandle> workers, List<ProcessHandle> coordinators, List<ProcessHandle> brokers) {
+    public static final ClusterProcesses REMOTE = new ClusterProcesses(List.of(), List.of(), List.of());
+
+    /** Returns the user and system CPU time of each process. */
+    static double[] readCpuSeconds(List<ProcessHandle> processes) {
+        return processes.stream().mapToDouble(ClusterProcesses::readCpuSeconds).toArray();
+    }
+
+    static double readCpuSeconds(ProcessHandle process) {
+        return process.info()
+                        .totalCpuDuration()
+                        .orElseThrow(() -> new BenchmarkException(
+                                "node process %d exited during the run; see its log".formatted(process.pid())))
+                        .toNanos()
+                / 1e9;
+    }
+
+    /** Returns the peak resident memory of each worker, which only Linux reports. */
+    List<Long> readWorkerPeakMebibytes() throws IOException {
+        List<Long> peaks = new ArrayList<>();
+        for (ProcessHandle worker : workers) {
+            Path status = Path.of("/proc", Long.toString(worker.pid()), "status");
+            if (Files.exists(status)) {
+                Files.readAllLines(status).stream()
+                        .filter(line -> line.startsWith("VmHWM:"))
+                        .forEach(line -> peaks.add(Long.parseLong(line.replaceAll("\\D", "")) >> 10));
+            }
+        }
+        return peaks;
+    }
+}

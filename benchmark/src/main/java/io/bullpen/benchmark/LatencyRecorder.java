@@ -1,0 +1,72 @@
+package io.bullpen.benchmark;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.HdrHistogram.Histogram;
+
+/** Histograms of result latency in milliseconds, weighted by rows. Thread-safe. */
+final class LatencyRecorder {
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    private final LongFunction<OptionalLong> sendTimes;
+    private final long warmUpEndNanos;
+    private final Map<String, Histogram> commitLatencies = new TreeMap<>();
+    private final Histogram visibleLatency = new Histogram(SIGNIFICANT_DIGITS);
+    private final Histogram recentLatency = new Histogram(SIGNIFICANT_DIGITS);
+
+    /** {@code visible} counts from the event time, and the others from the scheduled send time. */
+    record Summary(Histogram overall, String worstQueryName, Histogram worstQuery, Histogram visible, int queryCount) {}
+
+    /** {@code sendTimes} maps a watermark to the scheduled send time of the record that reaches it. */
+    LatencyRecorder(LongFunction<OptionalLong> sendTimes, long warmUpEndNanos) {
+        this.sendTimes = sendTimes;
+        this.warmUpEndNanos = warmUpEndNanos;
+    }
+
+    /** Ignores rows that a statement made final, because no send time applies to them. */
+    synchronized void recordRows(String query, long watermarkNanos, long arrivalNanos, int rowCount) {
+        OptionalLong sendNanos = sendTimes.apply(watermarkNanos);
+        if (sendNanos.isEmpty()) {
+            return;
+        }
+        long latencyMillis = roundUpToMillis(arrivalNanos - sendNanos.getAsLong());
+        recentLatency.recordValueWithCount(latencyMillis, rowCount);
+        if (sendNanos.getAsLong() >= warmUpEndNanos) {
+            commitLatencies
+                    .computeIfAbsent(query, _ -> new Histogram(SIGNIFICANT_DIGITS))
+                    .recordValueWithCount(latencyMillis, rowCount);
+            visibleLatency.recordValueWithCount(roundUpToMillis(arrivalNanos - watermarkNanos), rowCount);
+        }
+    }
+
+    /** Returns the 99th percentile since the previous call, during the warm-up too. */
+    synchronized OptionalLong takeRecentP99Millis() {
+        OptionalLong p99 = recentLatency.getTotalCount() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(recentLatency.getValueAtPercentile(99));
+        recentLatency.reset();
+        return p99;
+    }
+
+    /** Returns empty if no row was measured. The worst query has the highest 99th percentile. */
+    synchronized Optional<Summary> summarizeLatency() {
+        Histogram overall = new Histogram(SIGNIFICANT_DIGITS);
+        commitLatencies.values().forEach(overall::add);
+        return commitLatencies.entrySet().stream()
+                .max(Comparator.comparingLong(query -> query.getValue().getValueAtPercentile(99)))
+                .map(worst -> new Summary(
+                        overall,
+                        worst.getKey(),
+                        worst.getValue().copy(),
+                        visibleLatency.copy(),
+                        commitLatencies.size()));
+    }
+
+    private static long roundUpToMillis(long nanos) {
+        return Math.max(0, Math.ceilDiv(nanos, 1_000_000));
+    }
+}

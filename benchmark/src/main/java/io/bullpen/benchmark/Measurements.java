@@ -1,0 +1,129 @@
+package io.bullpen.benchmark;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * What a run measured before its verification.
+ *
+ * @param samples those of the measured interval, which excludes the warm-up
+ */
+record Measurements(
+        Duration queryCreationTime,
+        List<Sample> samples,
+        Optional<LatencyRecorder.Summary> latency,
+        long maxGeneratorDelayMillis,
+        List<Sampler.CheckpointCost> checkpoints,
+        long maxSnapshotMillis,
+        long generationCount,
+        List<Long> workerPeakMebibytes) {
+    void addFigures(Report report) {
+        SampleInterval interval = new SampleInterval(samples.getFirst(), samples.getLast());
+        addThroughput(report.addSection("throughput"), interval);
+        addCost(report.addSection("cost"), interval);
+        addCheckpoints(report.addSection("checkpoints"));
+        addLag(report.addSection("lag"));
+        latency.ifPresent(summary -> addLatency(report.addSection("latency"), summary));
+
+        Report.Section headline = report.addSection("headline");
+        headline.addInteger("events_per_second", interval.computeRate(Sample::readRecordCount));
+        latency.ifPresent(summary ->
+                headline.addValue("worst_query_p99_ms", summary.worstQuery().getValueAtPercentile(99)));
+        headline.addInteger("events_per_cpu_second", interval.computeEfficiency());
+    }
+
+    private void addThroughput(Report.Section section, SampleInterval interval) {
+        double eventCount = interval.computeIncrease(Sample::readRecordCount);
+        section.addValue("query_creation_ms", queryCreationTime.toMillis());
+        section.addDecimal("measured_seconds", interval.getSeconds());
+        section.addInteger("measured_events", eventCount);
+        section.addInteger("output_rows_per_second", interval.computeRate(sample ->
+                (double) sample.counters().outputRows()));
+        section.addInteger("output_bytes_per_second", interval.computeRate(sample ->
+                (double) sample.counters().outputBytes()));
+        section.addDecimal(
+                "output_rows_per_event",
+                interval.computeIncrease(sample -> (double) sample.counters().outputRows()) / eventCount);
+        section.addInteger(
+                "second_half_efficiency",
+                new SampleInterval(samples.get(samples.size() / 2), interval.last()).computeEfficiency());
+        section.addValue("dataflow_generations", generationCount);
+    }
+
+    private void addCost(Report.Section section, SampleInterval interval) {
+        DoubleSummaryStatistics workerCores = IntStream.range(
+                        0, interval.first().cpu().workers().length)
+                .mapToDouble(
+                        worker -> interval.computeRate(sample -> sample.cpu().workers()[worker]))
+                .summaryStatistics();
+        if (workerCores.getCount() > 0) {
+            section.addDecimal("worker_cores", workerCores.getSum());
+            section.addDecimal("busiest_worker_over_mean", workerCores.getMax() / workerCores.getAverage());
+            section.addValue("worker_peak_resident_mib", workerPeakMebibytes);
+            section.addDecimal(
+                    "coordinator_cores",
+                    interval.computeRate(sample -> sample.cpu().coordinators()));
+        }
+        if (interval.last().cpu().brokers() > 0) {
+            section.addDecimal(
+                    "broker_cores", interval.computeRate(sample -> sample.cpu().brokers()));
+        }
+        section.addDecimal(
+                "generator_cores",
+                interval.computeRate(
+                        sample -> sample.cpu().driver() - sample.cpu().consumer()));
+        section.addDecimal(
+                "consumer_cores", interval.computeRate(sample -> sample.cpu().consumer()));
+        section.addInteger("exchange_bytes_per_second", interval.computeRate(sample ->
+                (double) sample.counters().exchangeBytes()));
+    }
+
+    private void addCheckpoints(Report.Section section) {
+        section.addValue("count", checkpoints.size());
+        if (!checkpoints.isEmpty()) {
+            LongSummaryStatistics durations = checkpoints.stream()
+                    .mapToLong(Sampler.CheckpointCost::durationMillis)
+                    .summaryStatistics();
+            LongSummaryStatistics sizes = checkpoints.stream()
+                    .mapToLong(Sampler.CheckpointCost::byteCount)
+                    .summaryStatistics();
+            section.addInteger("mean_duration_ms", durations.getAverage());
+            section.addValue("max_duration_ms", durations.getMax());
+            section.addInteger("mean_bytes", sizes.getAverage());
+            section.addValue("max_bytes", sizes.getMax());
+        }
+        section.addValue("longest_task_pause_ms", maxSnapshotMillis);
+    }
+
+    private void addLag(Report.Section section) {
+        Map<Long, Long> lagBySecond = new TreeMap<>();
+        samples.forEach(sample -> lagBySecond.merge(
+                Duration.between(samples.getFirst().time(), sample.time()).toSeconds(), sample.getLag(), Math::max));
+        section.addValue("records_by_second", List.copyOf(lagBySecond.values()));
+        section.addValue("max_records", Collections.max(lagBySecond.values()));
+        section.addValue("final_records", samples.getLast().getLag());
+    }
+
+    private void addLatency(Report.Section section, LatencyRecorder.Summary summary) {
+        section.addValue("measured_queries", summary.queryCount());
+        section.addValue("max_generator_delay_ms", maxGeneratorDelayMillis);
+        addPercentiles(section, "commit", summary.overall());
+        section.addValue("worst_query", summary.worstQueryName());
+        addPercentiles(section, "worst_query", summary.worstQuery());
+        addPercentiles(section, "trade_to_visible", summary.visible());
+    }
+
+    private static void addPercentiles(Report.Section section, String name, Histogram histogram) {
+        section.addValue(name + "_p50_ms", histogram.getValueAtPercentile(50));
+        section.addValue(name + "_p99_ms", histogram.getValueAtPercentile(99));
+        section.addValue(name + "_max_ms", histogram.getMaxValue());
+    }
+}

@@ -1,0 +1,105 @@
+package io.bullpen.benchmark;
+
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Polls the operating system and the coordinator, and keeps the history. */
+final class Sampler {
+    private final ClusterClient cluster;
+    private final ClusterProcesses processes;
+    private final List<Sample> samples = new ArrayList<>();
+    private final Map<String, CheckpointCost> checkpointsByTime = new LinkedHashMap<>();
+    // These keep the last report of each task and partition, because a recovery resets or hides them.
+    private final Map<TaskId, Sample.Counters> taskCounters = new HashMap<>();
+    private final Map<Integer, Long> readOffsets = new HashMap<>();
+    private long maxSnapshotMillis;
+
+    private record TaskId(int dataflow, int generation, int index) {}
+
+    record CheckpointCost(long durationMillis, long byteCount) {}
+
+    Sampler(ClusterClient cluster, ClusterProcesses processes) {
+        this.cluster = cluster;
+        this.processes = processes;
+    }
+
+    Sample takeSample(long sentRecordCount, double consumerCpuSeconds) throws SQLException {
+        Instant time = Instant.now();
+        Sample.Cpu cpu = new Sample.Cpu(
+                ClusterProcesses.readCpuSeconds(processes.workers()),
+                Arrays.stream(ClusterProcesses.readCpuSeconds(processes.coordinators()))
+                        .sum(),
+                Arrays.stream(ClusterProcesses.readCpuSeconds(processes.brokers()))
+                        .sum(),
+                ClusterProcesses.readCpuSeconds(ProcessHandle.current()),
+                consumerCpuSeconds);
+        // Read first, so that the counters are complete in the sample that shows the end of the output.
+        Instant committedTime = readCommittedTime();
+        samples.add(new Sample(time, cpu, sentRecordCount, readRecordCount(), committedTime, readCounters()));
+        return samples.getLast();
+    }
+
+    List<Sample> getSamples() {
+        return Collections.unmodifiableList(samples);
+    }
+
+    List<CheckpointCost> getCheckpoints() {
+        return List.copyOf(checkpointsByTime.values());
+    }
+
+    long getMaxSnapshotMillis() {
+        return maxSnapshotMillis;
+    }
+
+    /** Returns 1 if all queries shared one dataflow and it never recovered. */
+    long countGenerations() {
+        return taskCounters.keySet().stream().filter(task -> task.index() == 0).count();
+    }
+
+    private Instant readCommittedTime() throws SQLException {
+        List<Instant> times = new ArrayList<>();
+        cluster.visitRows("SHOW QUERIES", row -> {
+            if (row.getString("state").equals("failed")) {
+                throw new BenchmarkException(
+                        "query %s failed: %s".formatted(row.getString("name"), row.getString("detail")));
+            }
+            LocalDateTime time = row.getObject("committed_time", LocalDateTime.class);
+            times.add(time == null ? Instant.MIN : time.toInstant(ZoneOffset.UTC));
+        });
+        return Collections.min(times);
+    }
+
+    private long readRecordCount() throws SQLException {
+        Map<Integer, Long> offsets = new HashMap<>();
+        cluster.visitRows(
+                "SHOW WATERMARKS", row -> offsets.merge(row.getInt("partition"), row.getLong("offset"), Math::min));
+        readOffsets.putAll(offsets);
+        return readOffsets.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private Sample.Counters readCounters() throws SQLException {
+        cluster.visitRows("SHOW TASKS", row -> {
+            taskCounters.put(
+                    new TaskId(row.getInt("dataflow"), row.getInt("generation"), row.getInt("task")),
+                    new Sample.Counters(
+                            row.getLong("output_rows"), row.getLong("output_bytes"), row.getLong("exchange_bytes")));
+            maxSnapshotMillis = Math.max(maxSnapshotMillis, row.getLong("max_snapshot_millis"));
+            String checkpointTime = row.getString("checkpoint_time");
+            if (checkpointTime != null) {
+                checkpointsByTime.put(
+                        checkpointTime,
+                        new CheckpointCost(row.getLong("checkpoint_duration_millis"), row.getLong("checkpoint_bytes")));
+            }
+        });
+        return taskCounters.values().stream().reduce(Sample.Counters.ZERO, Sample.Counters::add);
+    }
+}

@@ -1,0 +1,171 @@
+package io.bullpen.cli.bench;
+
+import io.bullpen.benchmark.Benchmark;
+import io.bullpen.benchmark.BenchmarkSettings;
+import io.bullpen.benchmark.ClusterProcesses;
+import io.bullpen.benchmark.Report;
+import io.bullpen.benchmark.Workload;
+import io.bullpen.cli.BullpenCommand;
+import io.bullpen.cli.CommandException;
+import io.bullpen.cli.TopologyOptions;
+import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.cli.generate.FeedArguments;
+import io.bullpen.cli.local.ClusterTopology;
+import io.bullpen.cli.local.LocalCluster;
+import io.bullpen.generator.options.Destination;
+import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Layout;
+import io.bullpen.generator.options.Parallelism;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints progress to standard error, and the report to standard output. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        description = "Measure and verify a workload, by default on a temporary cluster.")
+public final class BenchCommand implements Callable<Integer> {
+    private static final Duration MAX_DEFAULT_WARM_UP = Duration.ofSeconds(30);
+
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    @Option(
+            names = "--workload",
+            paramLabel = "DIRECTORY",
+            description = "Holds schema.sql and a CSV file per reference table.")
+    private Path workloadDirectory = BullpenCommand.getWorkloadDirectory();
+
+    @Option(names = "--queries", paramLabel = "FILE", description = "The query file, relative to that directory.")
+    private Path queryFile = Path.of("standard.sql");
+
+    @Option(
+            names = "--query-start",
+            paramLabel = "START",
+            description = "The 'start' of every query. Default: its own, or earliest.")
+    private @Nullable String queryStart;
+
+    @Option(names = "--partitioning", paramLabel = "STRATEGY", description = "The 'partitioning' of every query.")
+    private @Nullable String partitioning;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "DURATION",
+            description = "The unmeasured start of a paced feed. Default: a third, up to 30s.")
+    private @Nullable Duration warmUp;
+
+    @Option(
+            names = "--sample-queries",
+            paramLabel = "N",
+            description = "Verify this many random queries. Default: all, or fewer in a long run.")
+    private @Nullable Integer sampledQueryCount;
+
+    @Option(
+            names = "--sample-keys",
+            paramLabel = "FRACTION",
+            description = "Verify this fraction of their result keys.")
+    private double keyFraction = 1;
+
+    @Option(names = "--json", description = "Print the report as JSON.")
+    private boolean json;
+
+    @Option(names = "--json-file", paramLabel = "FILE", description = "Also write the report to this file, as JSON.")
+    private @Nullable Path jsonFile;
+
+    @Option(names = "--data-dir", paramLabel = "DIRECTORY", description = "Use this running local cluster.")
+    private @Nullable Path dataDirectory;
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            description = "Use the cluster with this SQL URL and --kafka. Omits CPU figures.")
+    private @Nullable String sqlUrl;
+
+    @Mixin
+    private TopologyOptions topology = new TopologyOptions();
+
+    @Option(names = "--generator-threads", paramLabel = "N", description = "Threads that create trades.")
+    private int generatorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+    @Mixin
+    private FeedArguments feedArguments = new FeedArguments();
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        Report report = runBenchmark(readSettings(), command.commandLine().getErr()::println);
+        command.commandLine().getOut().println(json ? report.formatJson() : report.formatText());
+        if (jsonFile != null) {
+            Files.writeString(jsonFile, report.formatJson() + "\n");
+        }
+        return report.isVerified() ? 0 : 1;
+    }
+
+    private Report runBenchmark(BenchmarkSettings settings, Consumer<String> progress)
+            throws IOException, SQLException, InterruptedException {
+        if (dataDirectory != null) {
+            return LocalBenchmark.runWorkload(new LocalCluster(dataDirectory), settings, progress);
+        }
+        if (sqlUrl != null) {
+            String kafka = topology.applyTo(ClusterTopology.createDefault()).externalKafka();
+            if (kafka == null) {
+                throw new CommandException("--url needs the brokers of that cluster; pass --kafka");
+            }
+            try (Connection connection = SqlConnections.openConnection(sqlUrl)) {
+                return new Benchmark(kafka, connection, ClusterProcesses.REMOTE, Map.of())
+                        .runWorkload(settings, progress);
+            }
+        }
+        try (TemporaryCluster cluster = new TemporaryCluster()) {
+            progress.accept("Starting a temporary cluster");
+            progress.accept("SQL at " + cluster.startNodes(topology).sql());
+            return cluster.runWorkload(settings, progress);
+        }
+    }
+
+    private BenchmarkSettings readSettings() throws IOException {
+        FeedOptions feed = feedArguments.buildOptions(Parallelism.ofThreads(generatorThreadCount), workloadDirectory);
+        Destination destination = feed.destination();
+        Map<String, String> streamOptions = new TreeMap<>(Map.of(
+                "topic",
+                destination.topic(),
+                "format",
+                destination.format().name().toLowerCase(Locale.ROOT)));
+        if (destination.layout() == Layout.KEYED) {
+            streamOptions.put("partitioned-by", "symbol");
+        }
+        Map<String, String> queryOptions = new TreeMap<>();
+        if (queryStart != null) {
+            queryOptions.put("start", queryStart);
+        }
+        if (partitioning != null) {
+            queryOptions.put("partitioning", partitioning);
+        }
+        Duration defaultWarmUp =
+                Collections.min(List.of(feed.schedule().duration().dividedBy(3), MAX_DEFAULT_WARM_UP));
+        return new BenchmarkSettings(
+                Workload.readDirectory(workloadDirectory, queryFile, streamOptions, queryOptions),
+                feed,
+                Objects.requireNonNullElse(warmUp, defaultWarmUp),
+                sampledQueryCount,
+                keyFraction);
+    }
+}

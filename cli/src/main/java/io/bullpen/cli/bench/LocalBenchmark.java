@@ -1,0 +1,58 @@
+package io.bullpen.cli.bench;
+
+import io.bullpen.benchmark.Benchmark;
+import io.bullpen.benchmark.BenchmarkSettings;
+import io.bullpen.benchmark.ClusterProcesses;
+import io.bullpen.benchmark.Report;
+import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.cli.local.ClusterTopology;
+import io.bullpen.cli.local.LocalCluster;
+import io.bullpen.cli.local.LocalStatus;
+import io.bullpen.cli.local.Role;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Runs a benchmark on a cluster whose processes can be measured. */
+final class LocalBenchmark {
+    private LocalBenchmark() {}
+
+    static Report runWorkload(LocalCluster cluster, BenchmarkSettings settings, Consumer<String> progress)
+            throws IOException, SQLException, InterruptedException {
+        LocalStatus status = cluster.readStatus();
+        var processes = new ClusterProcesses(
+                listProcesses(status, Role.WORKER),
+                listProcesses(status, Role.COORDINATOR),
+                listProcesses(status, Role.BROKER));
+        try (Connection connection = SqlConnections.openConnection(status.sql())) {
+            return new Benchmark(status.kafka(), connection, processes, describeTopology(cluster.readTopology()))
+                    .runWorkload(settings, progress);
+        }
+    }
+
+    private static List<ProcessHandle> listProcesses(LocalStatus status, Role role) {
+        return status.nodes().stream()
+                .filter(node -> node.role() == role)
+                .flatMap(node -> Optional.ofNullable(node.pid()).flatMap(ProcessHandle::of).stream())
+                .toList();
+    }
+
+    private static Map<String, Object> describeTopology(ClusterTopology topology) {
+        Map<String, Object> conditions = new LinkedHashMap<>();
+        conditions.put("machine_cores", Runtime.getRuntime().availableProcessors());
+        conditions.put("workers", topology.workerCount());
+        conditions.put("threads_per_worker", topology.resolveThreadCount());
+        conditions.put("pinned_workers", topology.pinWorkers());
+        if (topology.brokerCount() > 0) {
+            conditions.put("brokers", topology.brokerCount());
+            conditions.put("replicas", Math.min(topology.brokerCount(), 3));
+            conditions.put("disk_sync", topology.sync() && topology.brokerCount() == 1);
+        }
+        return conditions;
+    }
+}

@@ -1,0 +1,63 @@
+package io.bullpen.cli.generate;
+
+import io.bullpen.generator.options.Destination;
+import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Layout;
+import io.bullpen.generator.options.Parallelism;
+import io.bullpen.plan.table.DataFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that determine a feed, whichever processes write it. */
+public final class FeedArguments {
+    @Mixin
+    private ScheduleOptions schedule = new ScheduleOptions();
+
+    @Option(names = "--seed", paramLabel = "N", description = "The same seed gives the same trades.")
+    private long seed = 1;
+
+    @Option(names = "--topic", paramLabel = "NAME", description = "The topic, which is created if it does not exist.")
+    private String topic = Destination.DEFAULT.topic();
+
+    @Option(names = "--partitions", paramLabel = "N", description = "The topic's partition count.")
+    private int partitionCount = Destination.DEFAULT.partitionCount();
+
+    @Option(names = "--layout", paramLabel = "LAYOUT", description = "scattered, keyed or by-venue.")
+    private String layout = Destination.DEFAULT.layout().toString();
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "avro or json.")
+    private DataFormat format = Destination.DEFAULT.format();
+
+    @Option(
+            names = "--heartbeat-interval",
+            paramLabel = "DURATION",
+            description = "Send watermark heartbeats this often.")
+    private @Nullable Duration heartbeatInterval;
+
+    @Mixin
+    private TradeOptions trades = new TradeOptions();
+
+    /** {@code workloadDirectory} holds the default list of symbols. */
+    public FeedOptions buildOptions(Parallelism parallelism, Path workloadDirectory) throws IOException {
+        Destination destination = new Destination(
+                topic,
+                partitionCount,
+                Layout.parse(layout),
+                format,
+                Destination.DEFAULT.linger(),
+                Objects.requireNonNullElse(heartbeatInterval, Duration.ZERO));
+        return new FeedOptions(
+                seed,
+                schedule.buildSchedule(),
+                trades.readSymbols(workloadDirectory),
+                trades.buildModel(),
+                schedule.buildDisorder(),
+                destination,
+                parallelism);
+    }
+}
