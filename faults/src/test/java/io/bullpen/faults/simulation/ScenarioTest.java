@@ -1,0 +1,33 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ScenarioTest {
+    @TempDir
+    Path spillDirectory;
+
+    @Test
+    void keepsEveryPromiseUnderRandomFaults() {
+        Scenario.Summary total = LongStream.range(0, 150)
+                .parallel()
+                .mapToObj(seed -> Scenario.runSeed(seed, spillDirectory))
+                .reduce(Scenario.Summary::add)
+                .orElseThrow();
+
+        assertThat(total.generationCount()).isGreaterThan(300);
+        assertThat(total.rowCount()).isGreaterThan(30_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void repeatsExactlyForOneSeed(long seed) {
+        assertThat(Scenario.runSeed(seed, spillDirectory)).isEqualTo(Scenario.runSeed(seed, spillDirectory));
+    }
+}
