@@ -36,14 +36,8 @@ final class OutputRouter {
         }
     }
 
-    void sendChunks(long step) {
-        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = Objects.requireNonNull(chunksByStep.remove(step));
-        for (int writer = 0; writer < context.getTaskCount(); writer++) {
-            List<TaskGraph.OutputChunk> chunks = chunksByWriter.getOrDefault(writer, List.of());
-            if (writer != context.id().index()) {
-                context.addToMetric(TaskMetric.EXCHANGE_BYTES, PendingStep.countBytes(chunks));
-            }
-            context.sendMessage(writer, new TaskMessage.SinkInput(step, chunks));
-        }
+    /** Returns the chunks of all stages of {@code step}, by writer. */
+    Map<Integer, List<TaskGraph.OutputChunk>> takeChunks(long step) {
+        return Objects.requireNonNull(chunksByStep.remove(step));
     }
 }

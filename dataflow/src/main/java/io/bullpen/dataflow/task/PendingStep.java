@@ -17,6 +17,7 @@ import java.util.TreeMap;
 final class PendingStep {
     private final Map<Integer, SortedMap<Integer, ByteSlice>> inputsByStage = new HashMap<>();
     private final SortedMap<Integer, List<TaskGraph.OutputChunk>> chunksBySender = new TreeMap<>();
+    private final Map<Integer, Integer> expectedCountsByStage = new HashMap<>();
     private final ByteWriter state = new ByteWriter(0);
     private List<SourcePoint> replayPoints = List.of();
     private int nextStage;
@@ -24,7 +25,7 @@ final class PendingStep {
     private long sentBytes;
 
     void addInput(int sender, TaskMessage.StageInput input) {
-        inputsByStage.computeIfAbsent(input.stage(), _ -> new TreeMap<>()).put(sender, input.rows());
+        getStageInputs(input.stage()).put(sender, input.rows());
         receivedBytes += input.rows().length();
     }
 
@@ -41,14 +42,20 @@ final class PendingStep {
         return nextStage;
     }
 
-    int countStageInputs() {
-        return inputsByStage
-                .getOrDefault(nextStage, Collections.emptySortedMap())
-                .size();
+    void expectInputs(int stage, int count) {
+        expectedCountsByStage.put(stage, count);
     }
 
-    int countSinkInputs() {
-        return chunksBySender.size();
+    /** Returns true if the next stage can run. The stage with index {@code sinkStage} is the sink. */
+    boolean hasAllInputs(int sinkStage) {
+        int receivedCount = nextStage == sinkStage
+                ? chunksBySender.size()
+                : getStageInputs(nextStage).size();
+        return nextStage == 0 || receivedCount == expectedCountsByStage.getOrDefault(nextStage, -1);
+    }
+
+    private Map<Integer, ByteSlice> getStageInputs(int stage) {
+        return inputsByStage.computeIfAbsent(stage, _ -> new TreeMap<>());
     }
 
     /** Removes the inputs of the next stage, and returns them by sender. */

@@ -7,7 +7,6 @@ import io.bullpen.environment.log.LogWriter;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of a task that is entitled to write, and reports their progress to the sequencer. */
@@ -18,7 +17,8 @@ final class RunningTask {
     private final StepRunner runner;
     private final CheckpointCollector checkpoints;
     private final @Nullable Sequencer sequencer;
-    private TaskMessage.Progress reported = new TaskMessage.Progress(0, Position.BEGINNING, false, 0, 0);
+    private final ProgressReporter reporter;
+    private long creditedStep;
     private long announcedStep;
     private int rowBudget;
 
@@ -28,13 +28,18 @@ final class RunningTask {
         reader = new SourceReader(context, catalog.getStream(context.dataflow().table()), sink, this::onProgress);
         runner = new StepRunner(context, catalog, reader, sink, store, this::onProgress);
         checkpoints = new CheckpointCollector(context, store);
-        sequencer = context.id().index() == TaskContext.SEQUENCER_TASK ? new Sequencer(context, checkpoints) : null;
+        sequencer = context.tree().isRoot() ? new Sequencer(context, checkpoints) : null;
+        reporter = new ProgressReporter(
+                context,
+                sequencer != null
+                        ? sequencer::onProgress
+                        : progress -> context.sendMessage(context.tree().parent(), progress));
         rowBudget = RowBudget.getInitialRows(context.getSettings());
     }
 
     void start(Catalog catalog, List<List<ByteSlice>> stateFiles) {
         runner.restoreState(stateFiles);
-        context.sendMessage(TaskContext.SEQUENCER_TASK, reported);
+        context.sendToChildren(new TaskMessage.ProgressRequest());
         if (sequencer != null) {
             sequencer.start();
         }
@@ -53,15 +58,20 @@ final class RunningTask {
 
     void onMessage(int sender, TaskMessage message) {
         switch (message) {
-            case TaskMessage.ProgressRequest _ -> context.sendMessage(TaskContext.SEQUENCER_TASK, reported);
-            case TaskMessage.Progress progress ->
-                Objects.requireNonNull(sequencer).onProgress(sender, progress);
+            case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
+            case TaskMessage.Progress progress -> reporter.onProgress(sender, progress);
+            case TaskMessage.SentCounts counts -> runner.onSentCounts(counts);
+            case TaskMessage.ExpectedCounts counts -> {
+                context.sendToChildren(counts);
+                runner.onExpectedCounts(counts);
+            }
             case TaskMessage.CheckpointPart part -> checkpoints.onPart(sender, part);
             case TaskMessage.StageInput input -> runner.onStageInput(sender, input);
             case TaskMessage.SinkInput input -> runner.onSinkInput(sender, input);
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
             case TaskMessage.StepStart start -> {
+                context.sendToChildren(start);
                 announcedStep = start.step();
                 rowBudget = start.nextRowBudget();
                 reader.getBuffer().onStepAnnounced(start.end());
@@ -99,17 +109,16 @@ final class RunningTask {
     private void onProgress() {
         Position watermark = Position.atTime(reader.getWatermarkNanos());
         Position rowLimit = reader.getBuffer().findLimit(rowBudget);
-        boolean returnsCredits = !sink.isFull();
+        if (!sink.isFull()) {
+            creditedStep = runner.getFinishedStep();
+        }
         TaskMessage.Progress progress = new TaskMessage.Progress(
                 announcedStep,
                 Position.min(watermark, rowLimit),
                 watermark.isAbove(rowLimit),
-                returnsCredits ? runner.getFinishedStep() : reported.creditedStep(),
-                returnsCredits ? runner.getFinishedStepBytes() : reported.stepBytes());
-        if (!progress.equals(reported)) {
-            reported = progress;
-            context.sendMessage(TaskContext.SEQUENCER_TASK, progress);
-        }
+                creditedStep,
+                runner.getFinishedStepBytes());
+        reporter.onProgress(context.id().index(), progress);
         reader.tryFetch();
     }
 }

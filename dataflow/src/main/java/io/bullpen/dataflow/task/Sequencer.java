@@ -4,11 +4,10 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.logical.LogicalNode;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides event order into steps for all tasks of a generation. A step ends no later than every reader's limit, the
@@ -20,7 +19,7 @@ final class Sequencer {
 
     private final TaskContext context;
     private final CheckpointCollector checkpoints;
-    private final Map<Integer, TaskMessage.Progress> progressByTask = new HashMap<>();
+
     private final NavigableSet<Position> committedPositions = new TreeSet<>();
     private final RowBudget rowBudget;
     private NavigableSet<Long> cutTimes = new TreeSet<>();
@@ -30,7 +29,7 @@ final class Sequencer {
     private long lastStep;
     private Position lastEnd;
     private long nextStepMillis;
-    private boolean attemptScheduled;
+    private TaskMessage.@Nullable Progress progress;
 
     Sequencer(TaskContext context, CheckpointCollector checkpoints) {
         this.context = context;
@@ -42,7 +41,7 @@ final class Sequencer {
     }
 
     void start() {
-        context.broadcastMessage(new TaskMessage.ProgressRequest());
+
         // A checkpoint can become due while no task has anything to report.
         context.scope().schedulePeriodically(context.getSettings().checkpointIntervalMillis(), this::tryStartStep);
     }
@@ -57,17 +56,11 @@ final class Sequencer {
         tryStartStep();
     }
 
-    void onProgress(int task, TaskMessage.Progress progress) {
-        progressByTask.put(task, progress);
-        rowBudget.observeStep(progress.creditedStep(), progress.stepBytes());
-        // An attempt reads every task's progress, so one attempt serves all reports that are already queued.
-        if (!attemptScheduled) {
-            attemptScheduled = true;
-            context.scope().execute(() -> {
-                attemptScheduled = false;
-                tryStartStep();
-            });
-        }
+    /** Takes the combined progress of all tasks. */
+    void onProgress(TaskMessage.Progress combined) {
+        progress = combined;
+        rowBudget.observeStep(combined.creditedStep(), combined.stepBytes());
+        tryStartStep();
     }
 
     /** Starts no step until the catalog is newer than {@code version}, and returns the earliest time for a cut. */
@@ -77,20 +70,14 @@ final class Sequencer {
     }
 
     private void tryStartStep() {
-        if (catalogVersion <= heldVersion || progressByTask.size() < context.getTaskCount()) {
+        if (catalogVersion <= heldVersion
+                || progress == null
+                || progress.announcedStep() < lastStep
+                || progress.creditedStep() + STEP_CREDITS <= lastStep) {
             return;
         }
-        Position limit = Position.atTime(Long.MAX_VALUE);
-        boolean backlogged = false;
-        for (TaskMessage.Progress progress : progressByTask.values()) {
-            if (progress.announcedStep() < lastStep || progress.creditedStep() + STEP_CREDITS <= lastStep) {
-                return;
-            }
-            if (limit.isAbove(progress.limit())) {
-                limit = progress.limit();
-                backlogged = progress.backlogged();
-            }
-        }
+        Position limit = progress.limit();
+        boolean backlogged = progress.backlogged();
         if (!limit.isAbove(lastEnd)) {
             if (checkpoints.isDue(lastEnd)) {
                 startStep(lastEnd, backlogged);
@@ -129,7 +116,7 @@ final class Sequencer {
         lastStep++;
         lastEnd = end;
         int nextRowBudget = rowBudget.startStep(lastStep, full);
-        context.broadcastMessage(
+        context.announceMessage(
                 new TaskMessage.StepStart(lastStep, end, catalogVersion, checkpoint, planChange, nextRowBudget));
         int intervalMillis = context.getSettings().stepIntervalMillis();
         nextStepMillis = context.scope().getElapsedMillis() + intervalMillis;

@@ -3,7 +3,6 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorGraph;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +30,7 @@ final class StepRunner {
     private final CheckpointStore store;
     private final Runnable progressListener;
     private final OutputRouter outputRouter;
-    private final int readerTaskCount;
+    private final InputCounter inputCounter;
     private final Deque<AnnouncedStep> announcedSteps = new ArrayDeque<>();
     private final Map<Long, PendingStep> pendingSteps = new HashMap<>();
 
@@ -61,11 +59,7 @@ final class StepRunner {
         outputRouter = new OutputRouter(context);
 
         announcedEnd = context.getCheckpoint().position();
-        StreamEntry stream = catalog.getStream(context.dataflow().table());
-        readerTaskCount = (int) IntStream.range(0, stream.partitionCount())
-                .map(partition -> stream.getReaderTask(partition, context.getTaskCount()))
-                .distinct()
-                .count();
+        inputCounter = new InputCounter(context);
     }
 
     /** Restores the graph now if there is state. Otherwise, queries can still join at the start until the first step. */
@@ -92,6 +86,17 @@ final class StepRunner {
 
     void onSinkInput(int sender, TaskMessage.SinkInput input) {
         getPendingStep(input.step()).addChunks(sender, input.chunks());
+        scheduleRun();
+    }
+
+    void onSentCounts(TaskMessage.SentCounts counts) {
+        inputCounter.addCounts(counts);
+    }
+
+    void onExpectedCounts(TaskMessage.ExpectedCounts counts) {
+        getPendingStep(counts.step())
+                .expectInputs(
+                        counts.stage(), counts.countsByReceiver()[context.id().index()]);
         scheduleRun();
     }
 
@@ -133,7 +138,8 @@ final class StepRunner {
                 return false;
             }
             int stage = step.pending().getNextStage();
-            if (stage < predecessorStage && hasAllInputs(step.pending())) {
+            if (stage < predecessorStage
+                    && step.pending().hasAllInputs(getGraph().getStageCount())) {
                 if (stage < getGraph().getStageCount()) {
                     runStage(step);
                 } else {
@@ -147,14 +153,6 @@ final class StepRunner {
             predecessorStage = stage;
         }
         return false;
-    }
-
-    private boolean hasAllInputs(PendingStep step) {
-        int stage = step.getNextStage();
-        if (stage == getGraph().getStageCount()) {
-            return step.countSinkInputs() == context.getTaskCount();
-        }
-        return stage == 0 || step.countStageInputs() == (stage == 1 ? readerTaskCount : context.getTaskCount());
     }
 
     private void runStage(AnnouncedStep step) {
@@ -172,25 +170,32 @@ final class StepRunner {
         }
         long byteCount = PendingStep.countBytes(output.chunks());
         outputRouter.addChunks(number, step.interval().end(), output.chunks(), catalog);
-        if (stage + 1 == currentGraph.getStageCount()) {
-            outputRouter.sendChunks(number);
-        } else if (stage > 0 || !pending.getReplayPoints().isEmpty()) {
-            byteCount += sendStageInputs(number, stage + 1, output.messages());
+        int[] sentCounts = new int[context.getTaskCount()];
+        for (int receiver = 0; receiver < output.messages().size(); receiver++) {
+            ByteSlice rows = output.messages().get(receiver);
+            sendRows(receiver, new TaskMessage.StageInput(number, stage + 1, rows), rows.length(), sentCounts);
+            byteCount += rows.length();
         }
+        if (stage + 1 == currentGraph.getStageCount()) {
+            outputRouter
+                    .takeChunks(number)
+                    .forEach((writer, chunks) -> sendRows(
+                            writer,
+                            new TaskMessage.SinkInput(number, chunks),
+                            PendingStep.countBytes(chunks),
+                            sentCounts));
+        }
+        inputCounter.addCounts(new TaskMessage.SentCounts(number, stage + 1, sentCounts));
         pending.finishStage(step.announcement().checkpoint() ? writeState(stage) : ByteSlice.EMPTY, byteCount);
     }
 
-    private long sendStageInputs(long step, int stage, List<ByteSlice> messages) {
-        long byteCount = 0;
-        for (int receiver = 0; receiver < context.getTaskCount(); receiver++) {
-            ByteSlice rows = messages.get(receiver);
-            context.sendMessage(receiver, new TaskMessage.StageInput(step, stage, rows));
-            byteCount += rows.length();
+    private void sendRows(int receiver, TaskMessage message, long byteCount, int[] sentCounts) {
+        if (byteCount > 0) {
+            context.sendMessage(receiver, message);
+            context.addToMetric(
+                    TaskMetric.EXCHANGE_BYTES, receiver == context.id().index() ? 0 : byteCount);
+            sentCounts[receiver]++;
         }
-        context.addToMetric(
-                TaskMetric.EXCHANGE_BYTES,
-                byteCount - messages.get(context.id().index()).length());
-        return byteCount;
     }
 
     private ByteSlice writeState(int stage) {

@@ -35,7 +35,9 @@ public final class Task {
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
         scope = new Scope(thread, failure -> host.reportFailure(id, failure));
         Generation generation = Objects.requireNonNull(dataflow.generation());
-        context = new TaskContext(id, dataflow, generation, host, scope, new EnumMap<>(TaskMetric.class));
+        TaskTree tree = TaskTree.forTask(
+                id.index(), generation.tasks().size(), host.getSettings().treeFanOut());
+        context = new TaskContext(id, dataflow, generation, tree, host, scope, new EnumMap<>(TaskMetric.class));
     }
 
     /**

@@ -11,6 +11,7 @@ record TaskContext(
         TaskId id,
         DataflowEntry dataflow,
         Generation generation,
+        TaskTree tree,
         TaskHost host,
         Scope scope,
         Map<TaskMetric, Long> metrics) {
@@ -36,10 +37,13 @@ record TaskContext(
         host.sendMessage(generation.tasks().get(receiver).address(), id.withIndex(receiver), id.index(), message);
     }
 
-    void broadcastMessage(TaskMessage message) {
-        for (int receiver = 0; receiver < getTaskCount(); receiver++) {
-            sendMessage(receiver, message);
-        }
+    /** Sends a message that every task forwards to its children. */
+    void announceMessage(TaskMessage message) {
+        sendMessage(SEQUENCER_TASK, message);
+    }
+
+    void sendToChildren(TaskMessage message) {
+        tree.children().forEach(child -> sendMessage(child, message));
     }
 
     void addToMetric(TaskMetric metric, long amount) {

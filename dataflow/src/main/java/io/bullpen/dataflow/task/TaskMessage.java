@@ -9,11 +9,11 @@ import java.util.List;
 
 /** A message between two tasks of one generation. Steps are numbered from 1. */
 public sealed interface TaskMessage {
-    /** Asks a task that started before the sequencer to repeat its {@link Progress}. */
+    /** Asks a task that started before its parent to repeat its {@link Progress}. */
     record ProgressRequest() implements TaskMessage {}
 
     /**
-     * Tells the sequencer what a task can do next.
+     * Tells the sequencer what a task, or a subtree of tasks, can do next.
      *
      * @param announcedStep the last step that {@code limit} takes into account
      * @param limit the furthest end of the next step
@@ -22,7 +22,17 @@ public sealed interface TaskMessage {
      * @param stepBytes the larger of the bytes that the task sent and received in that step
      */
     record Progress(long announcedStep, Position limit, boolean backlogged, long creditedStep, long stepBytes)
-            implements TaskMessage {}
+            implements TaskMessage {
+        Progress combine(Progress other) {
+            Progress limiting = limit.isAbove(other.limit) ? other : this;
+            return new Progress(
+                    Math.min(announcedStep, other.announcedStep),
+                    limiting.limit,
+                    limiting.backlogged,
+                    Math.min(creditedStep, other.creditedStep),
+                    Math.max(stepBytes, other.stepBytes));
+        }
+    }
 
     /**
      * Announces a step.
@@ -39,6 +49,12 @@ public sealed interface TaskMessage {
 
     /** Carries one task's encoded rows for the outputs that the receiver writes. */
     record SinkInput(long step, List<TaskGraph.OutputChunk> chunks) implements TaskMessage {}
+
+    /** Reports how many inputs of a stage a subtree has sent to each task. The sink counts as the last stage. */
+    record SentCounts(long step, int stage, int[] countsByReceiver) implements TaskMessage {}
+
+    /** Announces the sum of the {@link SentCounts} of all tasks. */
+    record ExpectedCounts(long step, int stage, int[] countsByReceiver) implements TaskMessage {}
 
     /** Reports that a task's state is durable, and its output committed, up to the open checkpoint. */
     record CheckpointPart(List<SourcePoint> replayPoints, List<Checkpoint.StateFile> stateFiles)

@@ -11,6 +11,7 @@ import java.nio.file.Path;
  * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
  * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
  * @param chainLength the number of checkpoints over which all operators write a full snapshot
+ * @param treeFanOut the children of a task in the progress tree; it must be the same on every worker
  */
 public record TaskSettings(
         int stepIntervalMillis,
@@ -20,6 +21,7 @@ public record TaskSettings(
         long maxBufferedBytes,
         int maxFetchBytes,
         int chainLength,
+        int treeFanOut,
         Path spillDirectory) {
     /** Returns the defaults for a task that may use {@code heapBytes} in all. */
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
@@ -31,6 +33,7 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
                 12,
+                32,
                 spillDirectory);
     }
 
@@ -43,6 +46,7 @@ public record TaskSettings(
                 maxBufferedBytes,
                 maxFetchBytes,
                 chainLength,
+                treeFanOut,
                 spillDirectory);
     }
 }

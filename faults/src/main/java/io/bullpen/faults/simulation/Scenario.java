@@ -49,6 +49,7 @@ public final class Scenario {
                 random.nextInt(8) == 0 ? 256 : 1 << 20,
                 1 << random.nextInt(8, 14),
                 random.nextInt(1, 5),
+                random.nextInt(2, 6),
                 spillDirectory);
         cluster = new SimulatedCluster(simulator, settings);
         feed = new SimulatedFeed(simulator, cluster.getLog());
