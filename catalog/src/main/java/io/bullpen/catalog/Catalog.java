@@ -26,15 +26,17 @@ public record Catalog(
         SortedMap<String, StreamEntry> streams,
         SortedMap<String, ReferenceEntry> references,
         SortedMap<Integer, QueryEntry> queries,
-        SortedMap<Integer, DataflowEntry> dataflows) {
-    public static final Catalog EMPTY =
-            new Catalog(0, 1, null, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        SortedMap<Integer, DataflowEntry> dataflows,
+        SortedMap<Integer, PlanEntry> plans) {
+    public static final Catalog EMPTY = new Catalog(
+            0, 1, null, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
     public Catalog {
         streams = Collections.unmodifiableSortedMap(streams);
         references = Collections.unmodifiableSortedMap(references);
         queries = Collections.unmodifiableSortedMap(queries);
         dataflows = Collections.unmodifiableSortedMap(dataflows);
+        plans = Collections.unmodifiableSortedMap(plans);
     }
 
     /** Returns the catalog after one transaction. */
@@ -45,6 +47,7 @@ public record Catalog(
         SortedMap<String, ReferenceEntry> newReferences = new TreeMap<>(references);
         SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
         SortedMap<Integer, DataflowEntry> newDataflows = new TreeMap<>(dataflows);
+        SortedMap<Integer, PlanEntry> newPlans = new TreeMap<>(plans);
         for (CatalogChange change : changes) {
             switch (change) {
                 case LeaderEntry entry -> newLeader = entry;
@@ -58,6 +61,7 @@ public record Catalog(
                     newDataflows.put(entry.id(), entry);
                     newNextId = Math.max(newNextId, entry.id() + 1);
                 }
+                case PlanEntry entry -> newPlans.put(entry.dataflowId(), entry);
                 case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
                 case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
@@ -69,11 +73,17 @@ public record Catalog(
                 case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
                 case CatalogChange.RemoveDataflow(int id) -> {
                     newDataflows.remove(id);
+                    newPlans.remove(id);
                     newQueries.values().removeIf(query -> query.dataflowId() == id);
                 }
             }
         }
-        return new Catalog(version + 1, newNextId, newLeader, newStreams, newReferences, newQueries, newDataflows);
+        return new Catalog(
+                version + 1, newNextId, newLeader, newStreams, newReferences, newQueries, newDataflows, newPlans);
+    }
+
+    public PlanEntry getPlan(int dataflowId) {
+        return plans.getOrDefault(dataflowId, PlanEntry.createInitial(dataflowId));
     }
 
     /** Returns the stream called {@code name}, which must exist. */
@@ -114,6 +124,7 @@ public record Catalog(
                 listJoinedTables(entries.stream().map(QueryEntry::query).toList())) {
             table.changes().forEach(change -> times.add(change.timeNanos()));
         }
+        getPlan(dataflowId).versions().forEach(plan -> times.add(plan.startNanos()));
         return times;
     }
 

@@ -9,6 +9,7 @@ public sealed interface CatalogChange
                 ReferenceEntry,
                 QueryEntry,
                 DataflowEntry,
+                PlanEntry,
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.ChangeReference,
                 CatalogChange.RemoveTable,
