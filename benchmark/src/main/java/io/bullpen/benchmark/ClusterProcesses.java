@@ -11,20 +11,6 @@ public record ClusterProcesses(
         List<ProcessHandle> workers, List<ProcessHandle> coordinators, List<ProcessHandle> brokers) {
     public static final ClusterProcesses REMOTE = new ClusterProcesses(List.of(), List.of(), List.of());
 
-    /** Returns the user and system CPU time of each process. */
-    static double[] readCpuSeconds(List<ProcessHandle> processes) {
-        return processes.stream().mapToDouble(ClusterProcesses::readCpuSeconds).toArray();
-    }
-
-    static double readCpuSeconds(ProcessHandle process) {
-        return process.info()
-                        .totalCpuDuration()
-                        .orElseThrow(() -> new BenchmarkException(
-                                "node process %d exited during the run; see its log".formatted(process.pid())))
-                        .toNanos()
-                / 1e9;
-    }
-
     /** Returns the peak resident memory of each worker, which only Linux reports. */
     List<Long> readWorkerPeakMebibytes() throws IOException {
         List<Long> peaks = new ArrayList<>();

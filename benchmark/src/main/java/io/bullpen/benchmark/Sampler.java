@@ -1,6 +1,7 @@
 package io.bullpen.benchmark;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -18,7 +19,8 @@ final class Sampler {
     private final ClusterProcesses processes;
     private final List<Sample> samples = new ArrayList<>();
     private final Map<String, CheckpointCost> checkpointsByTime = new LinkedHashMap<>();
-    // These keep the last report of each task and partition, because a recovery resets or hides them.
+    // These keep the last report of each process, task and partition, because a failure resets or hides them.
+    private final Map<ProcessHandle, Duration> cpuTimes = new HashMap<>();
     private final Map<TaskId, Sample.Counters> taskCounters = new HashMap<>();
     private final Map<Integer, Long> readOffsets = new HashMap<>();
     private long maxSnapshotMillis;
@@ -35,12 +37,10 @@ final class Sampler {
     Sample takeSample(long sentRecordCount, double consumerCpuSeconds) throws SQLException {
         Instant time = Instant.now();
         Sample.Cpu cpu = new Sample.Cpu(
-                ClusterProcesses.readCpuSeconds(processes.workers()),
-                Arrays.stream(ClusterProcesses.readCpuSeconds(processes.coordinators()))
-                        .sum(),
-                Arrays.stream(ClusterProcesses.readCpuSeconds(processes.brokers()))
-                        .sum(),
-                ClusterProcesses.readCpuSeconds(ProcessHandle.current()),
+                readCpuSeconds(processes.workers()),
+                Arrays.stream(readCpuSeconds(processes.coordinators())).sum(),
+                Arrays.stream(readCpuSeconds(processes.brokers())).sum(),
+                readCpuSeconds(ProcessHandle.current()),
                 consumerCpuSeconds);
         // Read first, so that the counters are complete in the sample that shows the end of the output.
         Instant committedTime = readCommittedTime();
@@ -63,6 +63,15 @@ final class Sampler {
     /** Returns 1 if all queries shared one dataflow and it never recovered. */
     long countGenerations() {
         return taskCounters.keySet().stream().filter(task -> task.index() == 0).count();
+    }
+
+    private double[] readCpuSeconds(List<ProcessHandle> nodes) {
+        return nodes.stream().mapToDouble(this::readCpuSeconds).toArray();
+    }
+
+    private double readCpuSeconds(ProcessHandle process) {
+        process.info().totalCpuDuration().ifPresent(time -> cpuTimes.put(process, time));
+        return cpuTimes.getOrDefault(process, Duration.ZERO).toNanos() / 1e9;
     }
 
     private Instant readCommittedTime() throws SQLException {

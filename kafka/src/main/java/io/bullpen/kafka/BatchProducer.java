@@ -1,12 +1,11 @@
 package io.bullpen.kafka;
 
 import io.bullpen.kafka.batch.BatchEncoder;
-import io.bullpen.kafka.batch.BatchSet;
 import io.bullpen.kafka.client.ClientSession;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** What the writer and the appender share: batches are encoded by the caller, then sent by the session's thread. */
+/** What the writer and the appender share: writes run in order, and the first failure is final. */
 abstract sealed class BatchProducer implements AutoCloseable permits KafkaLogAppender, KafkaLogWriter {
     final ClientSession session;
     final BatchEncoder encoder;
@@ -17,16 +16,15 @@ abstract sealed class BatchProducer implements AutoCloseable permits KafkaLogApp
     }
 
     /** Queues {@code write}. Its failure closes the session, so nothing can follow a gap or join an open transaction. */
-    final <T> CompletableFuture<T> submitWrite(String action, BatchSet batches, Function<BatchSet, T> write) {
+    final <T> CompletableFuture<T> submitWrite(String action, Supplier<T> write) {
         return session.submitOperation(action, () -> {
-                    try {
-                        return write.apply(batches);
-                    } catch (RuntimeException | Error e) {
-                        session.close();
-                        throw e;
-                    }
-                })
-                .whenComplete((_, _) -> batches.close());
+            try {
+                return write.get();
+            } catch (RuntimeException | Error e) {
+                session.close();
+                throw e;
+            }
+        });
     }
 
     @Override

@@ -28,7 +28,8 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
 
     @Override
     public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
-        return submitWrite(commitAction, encoder.encodeChunks(chunks), this::writeTransaction);
+        BatchSet batches = encoder.encodeChunks(chunks);
+        return submitWrite(commitAction, () -> writeTransaction(batches)).whenComplete((_, _) -> batches.close());
     }
 
     private Map<LogPartition, OffsetRange> writeTransaction(BatchSet batches) {

@@ -214,6 +214,24 @@ class KafkaLogServiceTest {
     }
 
     @Test
+    void copiesQueuedAppendsBeforeReturning() {
+        LogPartition partition = cluster.createPartition("queued");
+        List<String> values =
+                IntStream.range(0, 2000).mapToObj(Integer::toString).toList();
+        List<CompletableFuture<Void>> appends = new ArrayList<>();
+        ByteWriter records = new ByteWriter();
+        try (LogAppender appender = log.openAppender().join()) {
+            for (String value : values) {
+                records.setLength(0);
+                EncodedRecords.appendRecord(records, null, encodeText(value));
+                appends.add(appender.append(List.of(new RecordChunk(partition, records.toSlice()))));
+            }
+            appends.forEach(CompletableFuture::join);
+        }
+        assertThat(cluster.readValues(partition)).isEqualTo(values);
+    }
+
+    @Test
     void returnsBatchAboveByteLimitBehindBusyPartition() {
         List<LogPartition> partitions = cluster.createPartitions("limits", 2);
         List<String> values = List.of("x".repeat(3000));

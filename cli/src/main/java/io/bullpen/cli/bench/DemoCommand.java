@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
         abbreviateSynopsis = true,
         description = "Run 300 queries on synthetic trades, and compare their output with the reference.")
 public final class DemoCommand implements Callable<Integer> {
-    /** The engine could do far more; this rate keeps the comparison of every row with the reference short. */
+    /** Keeps the comparison of every row with the reference short. */
     private static final long DEFAULT_RATE_PER_CORE = 10_000;
 
     /** Bounds the disk use at the default rate. Nothing can be deleted before it is verified. */
