@@ -58,6 +58,7 @@ class RowDecoderTest {
                 "",
                 "2027-01-08 01:02:03.5",
                 "0." + "1".repeat(999),
+                "0." + "1".repeat(1000),
                 "[".repeat(999) + "]".repeat(999),
                 "[".repeat(1000) + "]".repeat(1000)));
         for (SqlType type : List.of(

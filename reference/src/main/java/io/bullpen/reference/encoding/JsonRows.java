@@ -29,9 +29,7 @@ final class JsonRows {
 
     private record Field(JsonToken token, String text) {
         boolean isNumber() {
-            return token.isNumeric()
-                    || (NUMBER.matcher(text).matches()
-                            && text.chars().filter(Character::isDigit).count() <= MAX_DIGIT_COUNT);
+            return token.isNumeric() || (NUMBER.matcher(text).matches() && fitsDigitLimit(text));
         }
     }
 
@@ -93,13 +91,31 @@ final class JsonRows {
             }
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 fields.put(foldAsciiCase(name), new Field(parser.nextToken(), parser.getText()));
-                parser.skipChildren();
+                skipValue(parser);
             }
             if (parser.nextToken() != null) {
                 throw new IOException("the record has text after its JSON object");
             }
         }
         return fields;
+    }
+
+    /** Checks every number in the current value, because Jackson's own length limit misses a digit in some forms. */
+    private static void skipValue(JsonParser parser) throws IOException {
+        int depth = 0;
+        for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
+            if (token.isNumeric() && parser.getTextLength() > MAX_DIGIT_COUNT && !fitsDigitLimit(parser.getText())) {
+                throw new IOException("a number has more than " + MAX_DIGIT_COUNT + " digits");
+            }
+            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+            if (depth == 0) {
+                return;
+            }
+        }
+    }
+
+    private static boolean fitsDigitLimit(String number) {
+        return number.chars().filter(Character::isDigit).count() <= MAX_DIGIT_COUNT;
     }
 
     private static Object convertField(Field field, Column column, @Nullable Long unitNanos) throws IOException {

@@ -19,7 +19,6 @@ final class KeyRuns {
     int[] runsByRow = {};
 
     private long[] keyRowCounts = {};
-    private long[] runOrdinals = {};
 
     KeyRuns(List<SqlType> keyTypes) {
         keys = new KeyTable(keyTypes);
@@ -32,21 +31,14 @@ final class KeyRuns {
             runStarts = new int[capacity];
             runKeyIds = new int[capacity];
             runsByRow = new int[capacity];
-            runOrdinals = new long[capacity];
         }
         internKeys(keyColumns, rowCount, runsByRow);
         replaceKeyIdsByRuns();
-        for (int run = 0; run < runCount; run++) {
-            runOrdinals[run] = keyRowCounts[runKeyIds[run]];
-        }
+        checkDistinctKeys();
     }
 
     void finishBlock() {
         for (int run = 0; run < runCount; run++) {
-            if (keyRowCounts[runKeyIds[run]] != runOrdinals[run]) {
-                throw new IllegalStateException(
-                        "row " + runStarts[run] + " is not adjacent to the earlier rows of its key");
-            }
             addRows(runKeyIds[run], runStarts[run + 1] - runStarts[run]);
         }
     }
@@ -66,6 +58,20 @@ final class KeyRuns {
 
     long getRetainedBytes() {
         return keys.getRetainedBytes() + (long) keyRowCounts.length * Long.BYTES;
+    }
+
+    /** Marks each run's key by complementing its row count, and then removes the marks. */
+    private void checkDistinctKeys() {
+        for (int run = 0; run < runCount; run++) {
+            if (keyRowCounts[runKeyIds[run]] < 0) {
+                throw new IllegalStateException(
+                        "row " + runStarts[run] + " is not adjacent to the earlier rows of its key");
+            }
+            keyRowCounts[runKeyIds[run]] ^= -1;
+        }
+        for (int run = 0; run < runCount; run++) {
+            keyRowCounts[runKeyIds[run]] ^= -1;
+        }
     }
 
     /** Has no branch on the data, because the lengths of short runs are unpredictable. */

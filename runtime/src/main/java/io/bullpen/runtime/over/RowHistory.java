@@ -31,7 +31,7 @@ final class RowHistory {
     private PrefixLane[] activeLanes = {};
     private int[] keyHeaders = {};
     private int[] runHeaders = {};
-    private long[] runHeadEntries = {};
+    private long[] runEntries = {};
     private long magnitudeBits;
 
     RowHistory(KeyRuns runs, int maxSize) {
@@ -154,17 +154,31 @@ final class RowHistory {
                 + highWords.getRetainedBytes();
     }
 
-    /** Adds a frame's part in the block to its part in the ring. With no branch, the rings' cache misses overlap. */
-    private void sumFrames(PrefixLane lane, int[] starts, int[] ends, long[] target) {
-        runHeadEntries = LongArrays.grow(runHeadEntries, runs.runCount);
+    /**
+     * Loads the newest entry of each run's ring, and prefetches the entry at which its first frame starts. The loop that
+     * loads is kept as short as possible, so that the processor has many cache misses in flight.
+     */
+    private void loadRunEntries(PrefixLane lane, int[] starts) {
+        int entryCount = 2 * runs.runCount;
+        runEntries = LongArrays.grow(runEntries, entryCount);
         for (int run = 0; run < runs.runCount; run++) {
-            runHeadEntries[run] = lane.getEntry(getAddress(runHeaders, run * HEADER_INTS, 0));
+            int runStart = runs.runStarts[run];
+            runEntries[2 * run] = getAddress(runHeaders, run * HEADER_INTS, 0);
+            runEntries[2 * run + 1] = getAddress(runHeaders, run * HEADER_INTS, runStart - starts[runStart]);
         }
+        for (int i = 0; i < entryCount; i++) {
+            runEntries[i] = lane.getEntry((int) runEntries[i]);
+        }
+    }
+
+    /** Adds a frame's part in the block to its part in the ring, with no branch on the lengths of runs. */
+    private void sumFrames(PrefixLane lane, int[] starts, int[] ends, long[] target) {
+        loadRunEntries(lane, starts);
         long[] sums = lane.blockSums;
         for (int row = 0; row < runs.rowCount; row++) {
             int run = runs.runsByRow[row];
             int blockStart = Math.max(starts[row], runs.runStarts[run]);
-            long ringSum = runHeadEntries[run]
+            long ringSum = runEntries[2 * run]
                     - lane.getEntry(getAddress(runHeaders, run * HEADER_INTS, blockStart - starts[row]));
             target[row] = sums[ends[row]] - sums[blockStart] + ringSum;
         }
