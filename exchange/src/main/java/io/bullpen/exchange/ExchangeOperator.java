@@ -11,6 +11,8 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.Step;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,7 @@ import java.util.Map;
  * Both halves of an exchange in one task. The sending half may be several steps ahead of the receiving half. Every task
  * must bind the same columns in the same order, before the first batch.
  */
-public final class ExchangeOperator implements Operator {
+public final class ExchangeOperator implements Operator, StageChannel {
     private final InputBinder input;
     private final ExchangeSender sender;
     private final ExchangeReceiver receiver;
@@ -31,7 +33,7 @@ public final class ExchangeOperator implements Operator {
         Routing routing = plan.routing() == null || taskCount == 1
                 ? new Routing.ToSingle(KeyGroups.getFirst(taskIndex, taskCount))
                 : plan.routing();
-        sender = new ExchangeSender(routing, input, taskCount);
+        sender = new ExchangeSender(routing, plan.slicing(), input, taskCount);
         receiver = new ExchangeReceiver(downstream, taskCount);
         if (plan.order() != null) {
             receiver.setSorter(new RowSorter(
@@ -49,17 +51,22 @@ public final class ExchangeOperator implements Operator {
         sender.addBatch(rowCount);
     }
 
-    /** Returns true if the current step has unwritten rows for {@code task}. */
-    public boolean hasRows(int task) {
+    @Override
+    public void beginStep(Step step) {
+        sender.beginStep(step);
+    }
+
+    @Override
+    public boolean hasMessage(int task) {
         return sender.hasRows(task);
     }
 
-    /** Appends the step's message for {@code task}, which is empty if there are no rows. */
+    @Override
     public void writeMessage(int task, ByteWriter target) {
         sender.writeMessage(task, target);
     }
 
-    /** Emits the rows of one step, given the possibly empty message of each task, by task index. */
+    @Override
     public void receiveMessages(List<ByteSlice> messages) {
         receiver.receiveMessages(messages);
     }

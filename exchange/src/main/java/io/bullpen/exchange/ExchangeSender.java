@@ -4,12 +4,15 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.Slicing;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the rows of a step among tasks.
@@ -32,9 +35,11 @@ final class ExchangeSender {
     private final int[][] rowsByTask;
     private final int[] rowCountsByTask;
     private final ByteWriter[] blocksByTask;
+    private final @Nullable SliceRouter sliceRouter;
     private int bufferedRowCount;
 
-    ExchangeSender(Routing routing, InputBinder input, int taskCount) {
+    ExchangeSender(Routing routing, @Nullable Slicing slicing, InputBinder input, int taskCount) {
+        sliceRouter = slicing == null ? null : new SliceRouter(slicing, input);
         router = new Router(routing);
         routingKeys = new BoundColumns(routing.keys(), input);
         rowsByTask = new int[taskCount][0];
@@ -48,13 +53,23 @@ final class ExchangeSender {
         encoders.add(new ColumnEncoder(type, rowsByTask.length));
     }
 
+    void beginStep(Step step) {
+        if (sliceRouter != null) {
+            sliceRouter.beginStep(step);
+        }
+    }
+
     void addBatch(int rowCount) {
         for (int i = 0; i < readers.size(); i++) {
             if (!encoders.get(i).canAppend(readers.get(i).read())) {
                 encodeBufferedRows();
             }
         }
-        assignRows(router.computeKeyGroups(routingKeys.readVectors(), rowCount), rowCount);
+        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
+        if (sliceRouter != null) {
+            sliceRouter.assignSlices(keyGroups, rowCount);
+        }
+        assignRows(keyGroups, rowCount);
         for (int i = 0; i < readers.size(); i++) {
             encoders.get(i).bufferRows(bufferedRowCount, readers.get(i).read(), rowCount);
         }

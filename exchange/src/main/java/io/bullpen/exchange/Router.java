@@ -7,6 +7,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.over.SliceBoundaries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +25,18 @@ public final class Router {
     /** Returns the filter that selects the keys which {@code placement} assigns to the task {@code taskIndex}. */
     public static StatefulOperator.KeyFilter createKeyFilter(
             Routing placement, List<Expression> operatorKeys, int taskIndex, int taskCount) {
+        SliceBoundaries.KeyGroupFunction function = createKeyGroupFunction(placement, operatorKeys);
+        return (keys, keyCount) -> {
+            int[] groups = function.computeKeyGroups(keys, keyCount);
+            return IntStream.range(0, keyCount)
+                    .filter(key -> KeyGroups.getOwner(groups[key], taskCount) == taskIndex)
+                    .toArray();
+        };
+    }
+
+    /** Returns {@code placement} as a function of an operator's keys. */
+    public static SliceBoundaries.KeyGroupFunction createKeyGroupFunction(
+            Routing placement, List<Expression> operatorKeys) {
         if (!operatorKeys.containsAll(placement.keys())) {
             throw new IllegalArgumentException("placement " + placement + " is not a function of " + operatorKeys);
         }
@@ -31,10 +44,7 @@ public final class Router {
             Vector[] routingKeys = placement.keys().stream()
                     .map(key -> keys[operatorKeys.indexOf(key)])
                     .toArray(Vector[]::new);
-            int[] groups = new Router(placement).computeKeyGroups(routingKeys, keyCount);
-            return IntStream.range(0, keyCount)
-                    .filter(key -> KeyGroups.getOwner(groups[key], taskCount) == taskIndex)
-                    .toArray();
+            return new Router(placement).computeKeyGroups(routingKeys, keyCount);
         };
     }
 

@@ -93,7 +93,11 @@ final class Digest {
             case PhysicalOperator.LookupJoin join -> writeParts(target, "join", join.keys(), join.columnNames());
             case PhysicalOperator.MergeOrder order -> writeParts(target, order.keys(), order.tieBreakers());
             case PhysicalOperator.Exchange exchange ->
-                writeParts(target, "exchange", toList(exchange.routing()), toList(exchange.order()));
+                writeParts(
+                        target,
+                        exchange.slicing() == null ? "exchange" : "slices",
+                        toList(exchange.routing()),
+                        toList(exchange.order()));
             case PhysicalOperator.RowNumber rowNumber -> writeParts(target, "rank", rowNumber.rank());
             case PhysicalOperator.Output output ->
                 writeParts(target, "output", output.query().id());

@@ -4,12 +4,15 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceTable;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import java.util.stream.Collectors;
 /** Formats the operators on one query's path, from the scan onward, with readable labels in place of digests. */
 final class OperatorFormatter {
     private static final int MAX_EXPRESSION_LENGTH = 160;
+    private static final int MAX_SPLIT_KEYS = 3;
 
     private final Map<String, String> labelsByColumnName = new HashMap<>();
 
@@ -51,7 +55,7 @@ final class OperatorFormatter {
             case PhysicalOperator.ErrorFilter filter -> "ErrorFilter " + formatExpressions(filter.expressions());
             case PhysicalOperator.LookupJoin join -> formatJoin(join);
             case PhysicalOperator.Exchange exchange ->
-                "Exchange routing=" + (exchange.routing() == null ? "local" : formatRouting(exchange.routing()))
+                "Exchange routing=" + formatRouting(exchange)
                         + (exchange.order() == null ? "" : " merge=" + formatOrder(exchange.order()));
             case PhysicalOperator.Over over -> formatOver(over);
             case PhysicalOperator.PaneAggregate pane ->
@@ -73,6 +77,30 @@ final class OperatorFormatter {
             case PhysicalOperator.Output output ->
                 "Output keys=" + formatExpressions(output.keys()) + " columns=" + formatExpressions(output.columns());
         };
+    }
+
+    String formatRouting(PhysicalOperator.Exchange exchange) {
+        String routing = exchange.routing() == null ? "local" : formatRouting(exchange.routing());
+        Slicing slicing = exchange.slicing();
+        if (slicing == null) {
+            return routing;
+        }
+        if (slicing.column() == null) {
+            return "time";
+        }
+        List<String> terms = new ArrayList<>();
+        for (KeySplit.SplitKey key :
+                slicing.keys().stream().limit(MAX_SPLIT_KEYS).toList()) {
+            terms.add(String.format(
+                    Locale.ROOT,
+                    "%s %.1f%%",
+                    formatExpression(new Literal(key.text(), slicing.column().type())),
+                    100 * key.share()));
+        }
+        if (slicing.keys().size() > MAX_SPLIT_KEYS) {
+            terms.add((slicing.keys().size() - MAX_SPLIT_KEYS) + " more");
+        }
+        return routing + " split_by_time=" + terms;
     }
 
     String formatRouting(Routing routing) {

@@ -5,7 +5,10 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
 import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +34,7 @@ final class PlanBuilder {
 
     private PlanBuilder() {}
 
-    static PhysicalPlan buildPlan(StreamTable table, List<StandingQuery> queries) {
+    static PhysicalPlan buildPlan(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {
         PlanNode scan = PlanNode.createScan(table);
         PlanBuilder builder = new PlanBuilder();
         List<Remainder> remainders = queries.stream()
@@ -43,7 +46,8 @@ final class PlanBuilder {
         }
         List<PhysicalNode> nodes = new ArrayList<>();
         scan.collectNodes(null, nodes);
-        return new PhysicalPlan(DemandPushdown.insertFilters(nodes));
+        return new PhysicalPlan(
+                SlicePlanner.applySplits(table, DemandPushdown.insertFilters(nodes), choices.keySplits()));
     }
 
     private List<Remainder> addNextSegments(List<Remainder> remainders) {
@@ -61,16 +65,26 @@ final class PlanBuilder {
     }
 
     private PlanNode addSegment(PlanNode source, Segment segment) {
-        Segment.Input input = segment.input();
         return switch (segment) {
             case Segment.Over over -> addOver(source, over);
             case Segment.Aggregate aggregate -> windowPlanner.addAggregate(source, aggregate);
             case Segment.Rank rank -> addRank(source, rank);
-            case Segment.Result result ->
-                source.addPipeline(input.pipeline())
-                        .enforceProperties(input.placement(), input.order())
-                        .addOperator(result.output());
+            case Segment.Result result -> addResult(source, result);
         };
+    }
+
+    private static PlanNode addResult(PlanNode source, Segment.Result segment) {
+        Segment.Input input = segment.input();
+        // Only the output of a query without keyed operators requires an order.
+        boolean sliced = input.order() != null && segment.output().query().strategy() == Strategy.TIME;
+        PlanNode rows = sliced
+                ? addSlicedPipeline(source, input)
+                : source.addPipeline(input.pipeline()).enforceProperties(input.placement(), input.order());
+        return rows.addOperator(segment.output());
+    }
+
+    private static PlanNode addSlicedPipeline(PlanNode source, Segment.Input input) {
+        return source.addPipeline(input.pipeline()).addExchange(new Exchange(null, input.order(), Slicing.ALL_ROWS));
     }
 
     private PlanNode addOver(PlanNode source, Segment.Over segment) {
@@ -82,7 +96,8 @@ final class PlanBuilder {
 
     private static SharedOver createOver(PlanNode source, Segment.Over segment) {
         Segment.Input input = segment.input();
-        PlanNode rows = source.addRoutedPipeline(input.pipeline(), input);
+        PlanNode rows =
+                segment.sliced() ? addSlicedPipeline(source, input) : source.addRoutedPipeline(input.pipeline(), input);
         Map<String, StartedCall> calls = new TreeMap<>();
         PlanNode node = rows.addChild(
                 segment.stateId(),

@@ -71,7 +71,9 @@ final class PlanExplainer {
             case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(index));
             case PhysicalOperator.Exchange exchange ->
                 Optional.of("reason: the input has " + describeDistribution(index + 1)
-                        + (exchange.routing() == null ? " and lacks only the order, so no row changes task" : ""));
+                        + (exchange.routing() == null && exchange.slicing() == null
+                                ? " and lacks only the order, so no row changes task"
+                                : ""));
             case PhysicalOperator.PaneAggregate pane ->
                 Optional.of(
                         pane.combining() ? "reason: rolls up the finer panes of another query" : "requires: nothing");
@@ -93,6 +95,10 @@ final class PlanExplainer {
     /** Describes the last routing that the output of the node at {@code index} has passed. */
     private String describeDistribution(int index) {
         for (PhysicalNode node : path.subList(index, path.size())) {
+            if (node.operator() instanceof PhysicalOperator.Exchange exchange && exchange.slicing() != null) {
+                return (exchange.slicing().column() == null ? "" : "partitioning by key, with split keys as ")
+                        + "time slices in task order";
+            }
             Routing routing = switch (node.operator()) {
                 case PhysicalOperator.Exchange exchange -> exchange.routing();
                 case PhysicalOperator.Scan scan ->

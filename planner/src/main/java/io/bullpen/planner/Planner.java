@@ -5,6 +5,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.StreamTable;
@@ -24,8 +25,13 @@ public final class Planner {
     private Planner() {}
 
     /** Returns the shared plan of {@code queries}, which all read {@code table}. Their order has no effect. */
+    public static PhysicalPlan buildPlan(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {
+        return PlanBuilder.buildPlan(table, queries, choices);
+    }
+
+    /** Returns the plan that {@code queries} have before any statistics are known. */
     public static PhysicalPlan buildPlan(StreamTable table, List<StandingQuery> queries) {
-        return PlanBuilder.buildPlan(table, queries);
+        return buildPlan(table, queries, PlanChoices.NONE);
     }
 
     /**
@@ -67,11 +73,11 @@ public final class Planner {
     }
 
     /** Returns the lines of {@code EXPLAIN} for {@code query} beside {@code running}, which may include it. */
-    public static String explainQuery(StandingQuery query, List<StandingQuery> running) {
+    public static String explainQuery(StandingQuery query, List<StandingQuery> running, PlanChoices choices) {
         List<StandingQuery> queries = Stream.concat(
                         running.stream().filter(other -> other.id() != query.id()), Stream.of(query))
                 .toList();
-        return new PlanExplainer(buildPlan(query.plan().findStream(), queries), query).formatPlan();
+        return new PlanExplainer(buildPlan(query.plan().findStream(), queries, choices), query).formatPlan();
     }
 
     /** Parses a value of the {@code 'partitioning'} option. Returns null for {@code auto}. */

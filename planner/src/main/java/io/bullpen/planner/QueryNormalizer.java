@@ -133,14 +133,15 @@ final class QueryNormalizer {
                 over.keys(),
                 listArguments(calls.stream().map(OverCall::aggregate).toList()),
                 eventTieBreakers);
-        inputName = Digest.createName("over", inputName);
+        boolean sliced = segments.isEmpty() && query.strategy() == Strategy.TIME;
+        inputName = Digest.createName(sliced ? "sliced_over" : "over", inputName);
         List<StartedCall> startedCalls = new ArrayList<>();
         for (OverCall call : calls) {
             AggregateCall named =
                     bindCall(call.aggregate(), Digest.createName("frame", inputName, call, query.startNanos()));
             startedCalls.add(new StartedCall(new OverCall(named, call.frame(), call.alpha()), query.startNanos()));
         }
-        segments.add(new Segment.Over(input, inputName, startedCalls));
+        segments.add(new Segment.Over(input, inputName, startedCalls, sliced));
     }
 
     private void addAggregate(LogicalNode.WindowAggregate aggregate) {

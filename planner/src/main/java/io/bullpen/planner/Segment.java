@@ -28,8 +28,8 @@ sealed interface Segment {
             Routing placement,
             @Nullable MergeOrder order) {}
 
-    /** Ends in an OVER operator with the state {@code stateId}. */
-    record Over(Input input, String stateId, List<StartedCall> calls) implements Segment {}
+    /** Ends in an OVER operator with the state {@code stateId}. If {@code sliced}, all its rows are routed by time. */
+    record Over(Input input, String stateId, List<StartedCall> calls, boolean sliced) implements Segment {}
 
     /**
      * Ends in a window aggregation with the state {@code stateId}.

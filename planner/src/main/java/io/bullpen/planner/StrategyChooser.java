@@ -26,7 +26,14 @@ final class StrategyChooser {
                 segment instanceof Segment.Aggregate
                         ? null
                         : "the query needs its source rows in event order, and only windows have partial aggregates";
-            case TIME -> "routing by time slice is not supported";
+            case TIME ->
+                switch (segment) {
+                    case Segment.Over over ->
+                        SlicePlanner.findObstacle(over.calls()).orElse(null);
+                    case Segment.Result _ -> null;
+                    case Segment.Aggregate _, Segment.Rank _ ->
+                        "a window needs no event order, and its partial aggregates already divide a key among tasks";
+                };
             case SINGLE -> null;
         };
         return Optional.ofNullable(obstacle);

@@ -45,6 +45,9 @@ record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
     }
 
     StreamProperties deriveAfterExchange(Exchange exchange) {
+        if (exchange.slicing() != null) {
+            return new StreamProperties(null, exchange.order());
+        }
         return new StreamProperties(exchange.routing() == null ? routing : exchange.routing(), exchange.order());
     }
 

@@ -2,6 +2,8 @@ package io.bullpen.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,17 +18,21 @@ import org.junit.jupiter.params.provider.ValueSource;
  * {@code -DupdateGoldenFiles} rewrites those files.
  */
 class ExplainTest {
+    private static final PlanChoices SPLIT_SYMBOLS = PlanChoices.NONE.withKeySplits(List.of(
+            new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5), new KeySplit.SplitKey("B", 0.08)))));
     private static final Path DIRECTORY = Path.of("src", "test", "resources", "explain");
 
     @ParameterizedTest
-    @ValueSource(strings = {"sharing", "watchlists", "errors", "strategies", "stacked", "partitioned", "started"})
+    @ValueSource(
+            strings = {"sharing", "watchlists", "errors", "strategies", "stacked", "partitioned", "started", "split"})
     void matchesGoldenFile(String name) throws IOException {
         TestCatalog catalog = new TestCatalog(name.equals("partitioned") ? ", 'partitioned-by' = 'symbol'" : "");
         List<StandingQuery> queries = catalog.createQueries(
                 Files.readString(DIRECTORY.resolve(name + ".sql")),
                 name.equals("started") ? 1_500_000_000 : Long.MIN_VALUE);
         String actual = queries.stream()
-                .map(query -> "== " + query.name() + "\n" + Planner.explainQuery(query, queries))
+                .map(query -> "== " + query.name() + "\n"
+                        + Planner.explainQuery(query, queries, name.equals("split") ? SPLIT_SYMBOLS : PlanChoices.NONE))
                 .collect(Collectors.joining("\n"));
 
         Path goldenFile = DIRECTORY.resolve(name + ".txt");

@@ -85,7 +85,8 @@ class PlannerTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             key       | SELECT price FROM trades | no PARTITION BY or GROUP BY key to route by; use 'auto' or 'single'
             two-phase | SELECT LAG(price) OVER (PARTITION BY symbol ORDER BY trade_time) FROM trades | use 'auto' or 'key'
-            time      | SELECT price FROM trades | routing by time slice is not supported
+            time      | SELECT COUNT(DISTINCT price) OVER (ORDER BY trade_time) FROM trades | would send every value to every slice
+            time      | SELECT EMA(price, 0.5) OVER (ORDER BY trade_time ROWS UNBOUNDED PRECEDING) FROM trades | EMA rounds after every row
             random    | SELECT price FROM trades | 'random' is not a strategy
             """)
     void refusesStrategyThatCannotApply(String strategy, String sql, String expectedMessage) throws IOException {

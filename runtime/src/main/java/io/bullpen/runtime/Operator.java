@@ -10,6 +10,9 @@ public interface Operator extends BatchConsumer {
     /** Returns a reader of an output column, binding input columns as needed. */
     ColumnReader bindOutput(ColumnReference column);
 
+    /** Precedes the first batch of {@code step}. */
+    default void beginStep(Step step) {}
+
     /** Emits what has become final, after the operator has received every row of {@code step}. */
     default void finishStep(Step step) {}
 }

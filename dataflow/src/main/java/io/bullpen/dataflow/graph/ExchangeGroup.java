@@ -3,7 +3,7 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.exchange.ExchangeOperator;
+import io.bullpen.runtime.StageChannel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,14 +20,14 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class ExchangeGroup {
-    private final List<ExchangeOperator> exchanges = new ArrayList<>();
+    private final List<StageChannel> exchanges = new ArrayList<>();
     private final List<StepBuffer> buffers;
 
     ExchangeGroup(int taskCount) {
         buffers = Stream.generate(StepBuffer::new).limit(taskCount).toList();
     }
 
-    void addExchange(ExchangeOperator exchange) {
+    void addExchange(StageChannel exchange) {
         exchanges.add(exchange);
     }
 
@@ -55,8 +55,8 @@ final class ExchangeGroup {
     }
 
     private void writeFrame(int exchangeIndex, int task) {
-        ExchangeOperator exchange = exchanges.get(exchangeIndex);
-        if (exchange.hasRows(task)) {
+        StageChannel exchange = exchanges.get(exchangeIndex);
+        if (exchange.hasMessage(task)) {
             ByteWriter message = buffers.get(task).getWriter();
             message.writeVarint(exchangeIndex);
             SizedBlocks.writeBlock(message, target -> exchange.writeMessage(task, target));

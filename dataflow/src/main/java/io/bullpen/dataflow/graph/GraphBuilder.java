@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.exchange.ExchangeOperator;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -13,6 +12,7 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.stateless.ErrorFreeSelector;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.LookupJoinOperator;
@@ -21,10 +21,12 @@ import io.bullpen.runtime.stateless.RowNumberOperator;
 import io.bullpen.runtime.window.PaneAggregateOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operator of each plan node. All tasks bind columns in plan order, so they agree on every exchange. */
@@ -35,13 +37,18 @@ final class GraphBuilder {
     private final int taskCount;
     private final @Nullable GraphParts previous;
     private final SourceScan scan;
-    private final List<Stage> stages = new ArrayList<>();
+    private final StageList stages;
+    private final RowCounter computedRows = new RowCounter();
     private final List<OutputBuffers> outputs = new ArrayList<>();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
     private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
+    /** The nodes whose rows reach an OVER operator through filters and joins alone. */
+    private final Set<String> overInputIds = new HashSet<>();
+
+    private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
     /** Prepares a graph that takes over the state of {@code previous}, which must not be used afterwards. */
     GraphBuilder(
@@ -55,16 +62,18 @@ final class GraphBuilder {
         this.taskIndex = taskIndex;
         this.taskCount = taskCount;
         this.previous = previous;
+        stages = new StageList(taskCount);
         scan = new SourceScan(((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table());
     }
 
     GraphParts buildGraph() {
         plan.nodes().reversed().forEach(this::collectErrorOutputs);
-        stages.add(new Stage(taskCount));
+        plan.nodes().reversed().forEach(this::collectOverInput);
         outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());
         plan.nodes().stream().skip(1).forEach(this::addNode);
         statefulNodes.values().forEach(StatefulNode::migrateState);
-        return new GraphParts(taskIndex, taskCount, scan, stages, outputs, statefulNodes, lookupTables);
+        return new GraphParts(
+                taskIndex, taskCount, scan, stages.getStages(), outputs, computedRows, statefulNodes, lookupTables);
     }
 
     private void collectErrorOutputs(PhysicalNode node) {
@@ -78,12 +87,31 @@ final class GraphBuilder {
         }
     }
 
+    private void collectOverInput(PhysicalNode node) {
+        boolean feedsOver = switch (node.operator()) {
+            case PhysicalOperator.Over _ -> true;
+            case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
+                overInputIds.contains(node.id());
+            default -> false;
+        };
+        if (feedsOver) {
+            overInputIds.add(node.inputId());
+        }
+    }
+
     private List<ErrorOutput> getErrorOutputs(String nodeId) {
         return downstreamErrorsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
     }
 
     private void addNode(PhysicalNode node) {
         NodeOutput input = Objects.requireNonNull(outputsByNodeId.get(node.inputId()));
+        switch (node.operator()) {
+            case PhysicalOperator.Over _,
+                    PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
+            default -> {}
+        }
         if (node.operator() instanceof PhysicalOperator.Output result) {
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
             input.getScope()
@@ -92,16 +120,33 @@ final class GraphBuilder {
             return;
         }
         NodeOutput output = input.deriveOutput(node.operator());
-        if (output.getStageIndex() == stages.size()) {
-            stages.add(new Stage(taskCount));
-        }
         Operator operator = createOperator(node, input, output.getScope());
-        input.getScope().addConsumer(operator);
-        stages.get(input.getStageIndex()).addOperator(operator);
-        output.setSource(expression -> operator instanceof FilterOperator filter
-                ? filter.bindSelected(expression)
-                : operator.bindOutput((ColumnReference) expression));
+        stages.addOperator(input, operator, output);
         outputsByNodeId.put(node.id(), output);
+        if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
+            if (exchange.slicing() != null && overInputIds.contains(node.id())) {
+                var boundaryStages = new BoundaryStages(node.id(), exchange.slicing(), output, stages, taskCount);
+                boundaryStagesByNodeId.put(node.id(), boundaryStages);
+                outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
+            }
+        } else {
+            extendBoundaryStages(node, operator);
+        }
+    }
+
+    private void extendBoundaryStages(PhysicalNode node, Operator operator) {
+        BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
+        if (boundaryStages == null) {
+            return;
+        }
+        if (operator instanceof OverOperator over) {
+            boundaryStages.addBoundaries(node, over, computedRows);
+        } else if (overInputIds.contains(node.id())) {
+            // No query is downstream of the copy's ID, so only the original reports errors.
+            PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputId(), node.operator());
+            boundaryStages.addStatelessCopy(node, (input, downstream) -> createOperator(copy, input, downstream));
+            boundaryStagesByNodeId.put(node.id(), boundaryStages);
+        }
     }
 
     private Operator createOperator(PhysicalNode node, NodeOutput input, BatchConsumer downstream) {
@@ -122,7 +167,7 @@ final class GraphBuilder {
             case PhysicalOperator.PaneAggregate pane -> new PaneAggregateOperator(pane, scope, downstream);
             case PhysicalOperator.Exchange exchange -> {
                 ExchangeOperator operator = new ExchangeOperator(exchange, scope, downstream, taskIndex, taskCount);
-                stages.get(input.getStageIndex()).getExchanges().addExchange(operator);
+                stages.getStage(input.getStageIndex()).getExchanges().addExchange(operator);
                 yield operator;
             }
             case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
@@ -138,7 +183,7 @@ final class GraphBuilder {
                 ? predecessor
                 : new StatefulNode(node, input, downstream, predecessor);
         statefulNodes.put(node.id(), stateful);
-        stages.get(input.getStageIndex()).getStatefulNodes().add(stateful);
+        stages.getStage(input.getStageIndex()).getStatefulNodes().add(stateful);
         return stateful.getOperator();
     }
 

@@ -17,5 +17,6 @@ record GraphParts(
         SourceScan scan,
         List<Stage> stages,
         List<OutputBuffers> outputs,
+        RowCounter computedRows,
         Map<String, StatefulNode> statefulNodes,
         Map<ReferenceTable, LookupTable> lookupTables) {}

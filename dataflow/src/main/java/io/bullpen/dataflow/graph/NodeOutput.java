@@ -45,6 +45,11 @@ final class NodeOutput {
                 operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of());
     }
 
+    /** Returns an output with the same columns, whose consumers run {@code stageOffset} stages later. */
+    NodeOutput deriveCopy(int stageOffset) {
+        return new NodeOutput(stageIndex + stageOffset, lineage, List.of());
+    }
+
     /** Sets what resolves the node's columns, before any consumer binds one. */
     void setSource(InputBinder source) {
         this.source = source;

@@ -29,12 +29,14 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public StageOutput runSourceStage(Step step, SourceRows rows) {
+        parts.stages().getFirst().beginStep(step);
         parts.scan().emitRows(rows);
         return finishStage(0, step);
     }
 
     @Override
     public StageOutput runStage(int stage, Step step, List<ByteSlice> messages) {
+        parts.stages().get(stage).beginStep(step);
         parts.stages().get(stage - 1).getExchanges().receiveMessages(messages);
         return finishStage(stage, step);
     }
@@ -73,6 +75,9 @@ public final class OperatorGraph implements TaskGraph {
         List<OutputChunk> chunks = new ArrayList<>();
         // A query's errors may arise in any stage.
         parts.outputs().forEach(output -> output.drainChunks(chunks));
-        return new StageOutput(stage.getExchanges().writeMessages(), chunks);
+        return new StageOutput(
+                stage.getExchanges().writeMessages(),
+                chunks,
+                parts.computedRows().takeCount());
     }
 }

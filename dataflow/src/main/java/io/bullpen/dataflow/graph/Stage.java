@@ -4,10 +4,12 @@ import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The operators that run between two rounds of messages. */
 final class Stage {
     private final List<Operator> operators = new ArrayList<>();
+    private final List<Consumer<Step>> finishActions = new ArrayList<>();
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
     private final ExchangeGroup exchanges;
 
@@ -18,6 +20,12 @@ final class Stage {
     /** Adds an operator after its input, so that it finishes a step after the input has emitted its last rows. */
     void addOperator(Operator operator) {
         operators.add(operator);
+        finishActions.add(operator::finishStep);
+    }
+
+    /** Runs {@code action} in each step, after the operators added so far have finished it and before the others do. */
+    void addFinishAction(Runnable action) {
+        finishActions.add(_ -> action.run());
     }
 
     List<StatefulNode> getStatefulNodes() {
@@ -29,7 +37,11 @@ final class Stage {
         return exchanges;
     }
 
+    void beginStep(Step step) {
+        operators.forEach(operator -> operator.beginStep(step));
+    }
+
     void finishStep(Step step) {
-        operators.forEach(operator -> operator.finishStep(step));
+        finishActions.forEach(action -> action.accept(step));
     }
 }

@@ -53,8 +53,9 @@ public interface TaskGraph {
      * What a stage produced in one step. The caller owns all of the bytes.
      *
      * @param messages the possibly empty input of the next stage, by task index
+     * @param computedRowCount the input rows of frames, windows and result encoders, once per operator
      */
-    record StageOutput(List<ByteSlice> messages, List<OutputChunk> chunks) {}
+    record StageOutput(List<ByteSlice> messages, List<OutputChunk> chunks, long computedRowCount) {}
 
     /** Rows for one result partition of a query, or for its error output, in the layout of {@code EncodedRecords}. */
     record OutputChunk(int queryId, int output, int rowCount, ByteSlice records) {}

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.StreamTable;
@@ -18,13 +19,14 @@ import java.util.function.Function;
 public final class PlanCache {
     private static final int CAPACITY = 16;
 
-    private final LinkedHashMap<List<StandingQuery>, PhysicalPlan> plans = new LinkedHashMap<>();
+    private final LinkedHashMap<PlanInputs, PhysicalPlan> plans = new LinkedHashMap<>();
     private final LinkedHashMap<ReferenceEntry, ReferenceRows> versions = new LinkedHashMap<>();
 
-    synchronized PhysicalPlan getPlan(StreamTable table, List<StandingQuery> queries) {
-        return queries.isEmpty()
-                ? Planner.buildPlan(table, queries)
-                : computeIfAbsent(plans, queries, _ -> Planner.buildPlan(table, queries));
+    private record PlanInputs(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {}
+
+    synchronized PhysicalPlan getPlan(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {
+        return computeIfAbsent(
+                plans, new PlanInputs(table, queries, choices), _ -> Planner.buildPlan(table, queries, choices));
     }
 
     /** Returns the versions, at {@code timeNanos}, of the reference tables that {@code queries} join. */

@@ -168,6 +168,7 @@ final class StepRunner {
         } else {
             output = currentGraph.runStage(stage, step.interval(), pending.takeStageInputs(context.getTaskCount()));
         }
+        context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
         long byteCount = PendingStep.countBytes(output.chunks());
         outputRouter.addChunks(number, step.interval().end(), output.chunks(), catalog);
         int[] sentCounts = new int[context.getTaskCount()];
@@ -243,8 +244,10 @@ final class StepRunner {
                 .map(QueryEntry::query)
                 .toList();
         PlanCache cache = context.host().getPlanCache();
-        PhysicalPlan plan =
-                cache.getPlan(catalog.getStream(context.dataflow().table()).table(), queries);
+        PhysicalPlan plan = cache.getPlan(
+                catalog.getStream(context.dataflow().table()).table(),
+                queries,
+                catalog.getPlan(context.id().dataflowId()).getChoices(timeNanos));
         Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
         return graph == null
                 ? OperatorGraph.create(plan, referenceRows, context.id().index(), context.getTaskCount())

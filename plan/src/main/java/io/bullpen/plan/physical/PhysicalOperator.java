@@ -45,8 +45,17 @@ public sealed interface PhysicalOperator {
      *
      * @param routing null if every row stays in its task
      * @param order null if no order is required
+     * @param slicing the source rows that are routed by time instead of by {@code routing}, if any. An {@link Over} in
+     *     the next stage exchanges the boundaries of their slices, which takes two more stages.
      */
-    record Exchange(@Nullable Routing routing, @Nullable MergeOrder order) implements PhysicalOperator {}
+    record Exchange(
+            @Nullable Routing routing,
+            @Nullable MergeOrder order,
+            @Nullable Slicing slicing) implements PhysicalOperator {
+        public Exchange(@Nullable Routing routing, @Nullable MergeOrder order) {
+            this(routing, order, null);
+        }
+    }
 
     /**
      * Rows with equal {@code keys} are adjacent within a step, and ordered by time and sequence. For window results,
@@ -90,6 +99,6 @@ public sealed interface PhysicalOperator {
     /** Appends the 1-based index of a row among adjacent rows with equal time and {@code keys}. */
     record RowNumber(List<Expression> keys, ColumnReference rank) implements PhysicalOperator {}
 
-    /** Encodes result rows. Requires that the rows of each result key arrive at one task, in result order. */
+    /** Encodes result rows. Within a step, a result key's rows must be in result order by task index and arrival. */
     record Output(StandingQuery query, List<Expression> keys, List<Expression> columns) implements PhysicalOperator {}
 }

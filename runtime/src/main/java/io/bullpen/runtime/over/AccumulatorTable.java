@@ -5,6 +5,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.OverCall;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,19 @@ final class AccumulatorTable {
         accumulatorBytes += accumulator.getRetainedBytes();
     }
 
+    /** Adds the current block to unbounded frames, without computing results. */
+    void accumulateBlock() {
+        KeyRuns runs = values.runs;
+        for (int run = 0; run < runs.runCount; run++) {
+            FrameAccumulator accumulator = getOrCreateAccumulator(runs.runKeyIds[run]);
+            accumulatorBytes -= accumulator.getRetainedBytes();
+            for (int row = runs.runStarts[run]; row < runs.runStarts[run + 1]; row++) {
+                addPosition(accumulator, run, row, 1);
+            }
+            accumulatorBytes += accumulator.getRetainedBytes();
+        }
+    }
+
     void removeKey(int keyId) {
         FrameAccumulator accumulator = keyId < accumulators.length ? accumulators[keyId] : null;
         if (accumulator != null) {
@@ -57,12 +71,13 @@ final class AccumulatorTable {
         }
     }
 
-    void readState(ByteReader source, KeyChanges changes) {
+    void readState(
+            ByteReader source, KeyChanges changes, BiConsumer<FrameAccumulator.Persistent, ByteReader> stateReader) {
         for (int i = 0; i < changes.size(); i++) {
             FrameAccumulator accumulator =
                     changes.isSelected(i) ? getOrCreateAccumulator(changes.keyIds()[i]) : factory.get();
             long previousBytes = accumulator.getRetainedBytes();
-            ((FrameAccumulator.Persistent) accumulator).readState(source);
+            stateReader.accept((FrameAccumulator.Persistent) accumulator, source);
             accumulatorBytes += changes.isSelected(i) ? accumulator.getRetainedBytes() - previousBytes : 0;
         }
     }

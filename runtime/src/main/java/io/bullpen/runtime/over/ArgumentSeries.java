@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,12 @@ final class ArgumentSeries {
         columns.forEach(FrameColumn::beginBlock);
     }
 
+    /** Replaces {@link #beginBlock} if no result will be read. */
+    void accumulateBlock() {
+        values.beginBlock(input == null ? null : input.read());
+        unboundedCalls.values().forEach(AccumulatorTable::accumulateBlock);
+    }
+
     void finishBlock() {
         for (int run = 0; run < runs.runCount; run++) {
             int retainedCount = Math.max(longestFrameRows, longestRange == null ? 0 : longestRange.countLastFrame(run));
@@ -91,11 +98,33 @@ final class ArgumentSeries {
 
     void readState(ByteReader source, KeyChanges changes) {
         createCodec().readRows(source, changes);
+        readSections(source, changes, FrameAccumulator.Persistent::readState);
+    }
+
+    /** Appends the complete state of a series that saw only later rows. */
+    void appendState(ByteReader source, KeyChanges changes) {
+        createCodec().appendRows(source, changes);
+        if (longestRange != null) {
+            for (int keyId : changes.keyIds()) {
+                values.history.trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
+            }
+        }
+        readSections(source, changes, FrameAccumulator.Persistent::appendState);
+    }
+
+    void clearKey(int keyId) {
+        values.history.trimKey(keyId, 0);
+        starts.values().forEach(start -> start.clearKey(keyId));
+        columns.forEach(column -> column.accumulators.removeKey(keyId));
+    }
+
+    private void readSections(
+            ByteReader source, KeyChanges changes, BiConsumer<FrameAccumulator.Persistent, ByteReader> stateReader) {
         NamedSections sections = new NamedSections(source);
         starts.forEach((name, start) -> sections.findSection(List.of(name))
                 .ifPresentOrElse(section -> start.readState(section, changes), () -> start.hideAllRows(changes)));
-        unboundedCalls.forEach((name, table) ->
-                sections.findSection(List.of(name)).ifPresent(section -> table.readState(section, changes)));
+        unboundedCalls.forEach((name, table) -> sections.findSection(List.of(name))
+                .ifPresent(section -> table.readState(section, changes, stateReader)));
     }
 
     /** Returns true if the dictionary has grown enough to amortize a {@link #createCompactCopy}. */

@@ -22,6 +22,12 @@ final class CallStart {
                 : retainedCount;
     }
 
+    void clearKey(int keyId) {
+        if (keyId < hiddenCounts.length) {
+            hiddenCounts[keyId] = 0;
+        }
+    }
+
     void hideAllRows(KeyChanges changes) {
         for (int i = 0; i < changes.size(); i++) {
             setVisibleCount(changes, i, 0);

@@ -64,6 +64,11 @@ final class DistinctCounter extends FrameAccumulator.Persistent {
 
     @Override
     void readState(ByteReader source) {
+        appendState(source);
+    }
+
+    @Override
+    void appendState(ByteReader source) {
         for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
             addValue(values.readValue(source), 0, 1);
         }

@@ -55,5 +55,8 @@ abstract class FrameAccumulator {
         abstract void writeState(ByteWriter target, boolean complete);
 
         abstract void readState(ByteReader source);
+
+        /** Adds the complete state of an accumulator that saw only later rows. */
+        abstract void appendState(ByteReader source);
     }
 }

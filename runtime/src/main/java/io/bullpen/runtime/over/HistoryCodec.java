@@ -46,7 +46,17 @@ final class HistoryCodec {
         }
     }
 
+    /** Reads a snapshot or delta, after which each key retains as many rows as it did in the writer. */
     void readRows(ByteReader source, KeyChanges changes) {
+        readChunks(source, changes, false);
+    }
+
+    /** Reads the snapshot of a writer that saw only later rows. Earlier ones stay, unless it has discarded some. */
+    void appendRows(ByteReader source, KeyChanges changes) {
+        readChunks(source, changes, true);
+    }
+
+    private void readChunks(ByteReader source, KeyChanges changes, boolean keepsEarlierRows) {
         boolean hasValues = source.readByte() != 0;
         int[] sizes = new int[changes.size()];
         int next = 0;
@@ -65,7 +75,8 @@ final class HistoryCodec {
             for (int i = first; i < next; i++) {
                 int end = start + changes.countNewRows(i, sizes[i]);
                 if (changes.isSelected(i)) {
-                    history.appendRows(changes.keyIds()[i], start, end, sizes[i]);
+                    boolean contiguous = keepsEarlierRows && changes.appendedCounts()[i] == sizes[i];
+                    history.appendRows(changes.keyIds()[i], start, end, contiguous ? RowHistory.UNLIMITED : sizes[i]);
                 }
                 start = end;
             }

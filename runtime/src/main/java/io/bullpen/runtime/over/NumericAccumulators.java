@@ -47,6 +47,11 @@ final class NumericAccumulators {
         void readState(ByteReader source) {
             count = source.readVarint();
         }
+
+        @Override
+        void appendState(ByteReader source) {
+            count += source.readVarint();
+        }
     }
 
     /** SUM or AVG. */
@@ -101,6 +106,12 @@ final class NumericAccumulators {
         }
 
         @Override
+        void appendState(ByteReader source) {
+            super.appendState(source);
+            sum.addFrom(source);
+        }
+
+        @Override
         long getRetainedBytes() {
             return OBJECT_BYTES + sum.getRetainedBytes();
         }
@@ -123,11 +134,14 @@ final class NumericAccumulators {
             count += sign;
             // Subtraction adds the complement and a carry.
             long complement = sign >> 1;
-            long addendLow = source.getWords()[row] ^ complement;
             long addendHigh = source.getHighWord(row) ^ complement;
-            long newLow = low + addendLow - complement;
+            addWords(source.getWords()[row] ^ complement, addendHigh, addendHigh >> 63, -complement);
+        }
+
+        private void addWords(long addendLow, long addendHigh, long addendTop, long carry) {
+            long newLow = low + addendLow + carry;
             long newHigh = high + addendHigh + getCarry(low, addendLow, newLow);
-            top += (addendHigh >> 63) + getCarry(high, addendHigh, newHigh);
+            top += addendTop + getCarry(high, addendHigh, newHigh);
             low = newLow;
             high = newHigh;
         }
@@ -168,6 +182,12 @@ final class NumericAccumulators {
             top = source.readVarint();
         }
 
+        @Override
+        void appendState(ByteReader source) {
+            super.appendState(source);
+            addWords(source.readVarint(), source.readVarint(), source.readVarint(), 0);
+        }
+
         private static long getCarry(long left, long right, long sum) {
             return ((left & right) | ((left | right) & ~sum)) >>> 63;
         }
@@ -203,6 +223,11 @@ final class NumericAccumulators {
         @Override
         void readState(ByteReader source) {
             moments.clear();
+            appendState(source);
+        }
+
+        @Override
+        void appendState(ByteReader source) {
             moments.addFrom(source);
         }
 
@@ -245,6 +270,11 @@ final class NumericAccumulators {
         void readState(ByteReader source) {
             super.readState(source);
             average = Double.longBitsToDouble(source.readLong());
+        }
+
+        @Override
+        void appendState(ByteReader source) {
+            throw new IllegalStateException("EMA cannot be computed in slices");
         }
     }
 }

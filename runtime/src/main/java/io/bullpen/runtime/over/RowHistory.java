@@ -147,6 +147,12 @@ final class RowHistory {
         keyHeaders[header + SIZE] = size;
     }
 
+    /** Discards all but the last {@code retainedCount} rows of a key. */
+    void trimKey(int keyId, int retainedCount) {
+        reserveKeys();
+        keyHeaders[keyId * HEADER_INTS + SIZE] = Math.min(getKeySize(keyId), retainedCount);
+    }
+
     long getRetainedBytes() {
         return (long) keyHeaders.length * Integer.BYTES
                 + words.getRetainedBytes()

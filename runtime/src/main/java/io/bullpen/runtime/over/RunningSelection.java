@@ -56,9 +56,20 @@ final class RunningSelection extends FrameAccumulator.Persistent {
 
     @Override
     void readState(ByteReader source) {
-        mark = source.readByte();
-        if (mark == Vector.PRESENT) {
-            selectValue(values.readValue(source), 0);
+        mark = EMPTY;
+        appendState(source);
+    }
+
+    @Override
+    void appendState(ByteReader source) {
+        byte laterMark = source.readByte();
+        if (laterMark == Vector.PRESENT) {
+            // The comparison reuses the vector that readValue returns.
+            Vector later = values.createVector(values.type);
+            ArgumentValues.copyRow(values.readValue(source), 0, later, 0);
+            addValue(later, 0, 1);
+        } else if (laterMark == Vector.NULL) {
+            addNull();
         }
     }
 

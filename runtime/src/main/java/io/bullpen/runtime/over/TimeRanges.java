@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -53,12 +54,46 @@ final class TimeRanges {
         return new HistoryCodec(history, new Vector(SqlType.BIGINT));
     }
 
+    /** Appends the times of later rows, and discards those that have left the longest frame. */
+    void appendState(ByteReader source, KeyChanges changes) {
+        createCodec().appendRows(source, changes);
+        long precedingNanos = rangesByLength.lastKey();
+        for (int keyId : changes.keyIds()) {
+            int size = history.getKeySize(keyId);
+            long lastTime = size == 0 ? 0 : loadRetainedTime(keyId, 1);
+            while (size > 0 && Long.compareUnsigned(lastTime - loadRetainedTime(keyId, size), precedingNanos) > 0) {
+                size--;
+            }
+            history.trimKey(keyId, size);
+        }
+    }
+
+    int countRetainedRows(int keyId) {
+        return history.getKeySize(keyId);
+    }
+
+    void clearKey(int keyId) {
+        for (Range range : rangesByLength.values()) {
+            if (keyId < range.lastFrameSizes.length) {
+                range.lastFrameSizes[keyId] = 0;
+            }
+        }
+        if (hasRanges()) {
+            history.trimKey(keyId, 0);
+        }
+    }
+
     long getRetainedBytes() {
         return history.getRetainedBytes() + (long) rangesByLength.size() * runs.keys.size() * Integer.BYTES;
     }
 
     boolean hasRanges() {
         return !rangesByLength.isEmpty();
+    }
+
+    private long loadRetainedTime(int keyId, int distance) {
+        history.loadValue(keyId, distance, loadedTime, 0);
+        return loadedTime.getWords()[0];
     }
 
     /** The frames of one bounded length. */
@@ -110,8 +145,7 @@ final class TimeRanges {
             if (position >= runs.runStarts[run]) {
                 return times[position];
             }
-            history.loadValue(runs.runKeyIds[run], runs.runStarts[run] - position, loadedTime, 0);
-            return loadedTime.getWords()[0];
+            return loadRetainedTime(runs.runKeyIds[run], runs.runStarts[run] - position);
         }
     }
 }

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.dataflow.task.TaskMetric;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.planner.Planner;
 import io.bullpen.session.change.QueryDraft;
@@ -40,7 +41,17 @@ public final class QueryExplanation {
     }
 
     private static List<String> explainPlan(Catalog catalog, StandingQuery query) {
-        return Planner.explainQuery(query, CatalogLookup.listQueriesOnSameStream(catalog, query.plan()))
+        QueryEntry entry = catalog.queries().get(query.id());
+        PlanChoices choices = catalog.dataflows().values().stream()
+                .filter(dataflow -> entry != null
+                        ? dataflow.id() == entry.dataflowId()
+                        : dataflow.primary()
+                                && dataflow.table()
+                                        .equals(query.plan().findStream().name()))
+                .map(dataflow -> catalog.getPlan(dataflow.id()).getLatest().choices())
+                .findFirst()
+                .orElse(PlanChoices.NONE);
+        return Planner.explainQuery(query, CatalogLookup.listQueriesOnSameStream(catalog, query.plan()), choices)
                 .lines()
                 .toList();
     }

@@ -1,0 +1,38 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.stateless.FilterOperator;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The stages of a graph under construction. */
+final class StageList {
+    private final List<Stage> stages = new ArrayList<>();
+    private final int taskCount;
+
+    StageList(int taskCount) {
+        this.taskCount = taskCount;
+        stages.add(new Stage(taskCount));
+    }
+
+    List<Stage> getStages() {
+        return stages;
+    }
+
+    Stage getStage(int index) {
+        return stages.get(index);
+    }
+
+    /** Adds the {@code operator} that turns {@code input} into {@code output}. */
+    void addOperator(NodeOutput input, Operator operator, NodeOutput output) {
+        while (stages.size() <= output.getStageIndex()) {
+            stages.add(new Stage(taskCount));
+        }
+        input.getScope().addConsumer(operator);
+        stages.get(input.getStageIndex()).addOperator(operator);
+        output.setSource(expression -> operator instanceof FilterOperator filter
+                ? filter.bindSelected(expression)
+                : operator.bindOutput((ColumnReference) expression));
+    }
+}

@@ -1,0 +1,187 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.Exchange;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.Slicing;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies key splits to the exchanges of source rows. Filters, joins, panes, outputs and the first OVER operator accept
+ * sliced rows. Before any other operator, this pass inserts an exchange that returns them to the owner of their key. It
+ * changes no node ID or placement, so state is unaffected.
+ */
+final class SlicePlanner {
+    /** Each slice receives a frame per step, so a longer frame would cost more than splitting its key saves. */
+    private static final int MAX_SPLIT_FRAME_ROWS = 4096;
+
+    private final StreamTable table;
+    private final List<KeySplit> splits;
+    private final Map<String, List<PhysicalNode>> consumersByNodeId = new HashMap<>();
+    private final Map<String, PhysicalNode> resultsById = new LinkedHashMap<>();
+
+    /**
+     * How the rows that enter a node are distributed.
+     *
+     * @param owner the routing that they would have without slices
+     * @param acceptsOver false after an OVER operator, whose results are not known when boundaries are exchanged
+     */
+    private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acceptsOver) {}
+
+    private SlicePlanner(StreamTable table, List<KeySplit> splits) {
+        this.table = table;
+        this.splits = splits;
+    }
+
+    static List<PhysicalNode> applySplits(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
+        SlicePlanner planner = new SlicePlanner(table, splits);
+        nodes.stream()
+                .skip(1)
+                .forEach(node -> planner.getConsumers(Objects.requireNonNull(node.inputId()))
+                        .add(node));
+        planner.addSourceNode(nodes.getFirst());
+        return List.copyOf(planner.resultsById.values());
+    }
+
+    /** Returns why the slices of a key cannot compute {@code calls} in parallel, if they cannot. */
+    static Optional<String> findObstacle(List<PhysicalOperator.StartedCall> calls) {
+        for (PhysicalOperator.StartedCall started : calls) {
+            AggregateFunction function = started.call().aggregate().function();
+            if (function == AggregateFunction.EMA) {
+                return Optional.of(
+                        "EMA rounds after every row, so a slice needs the final result of the slice before it");
+            }
+            if (function == AggregateFunction.COUNT_DISTINCT
+                    && started.call().frame().preceding() == Frame.UNBOUNDED) {
+                return Optional.of("COUNT(DISTINCT) over an unbounded frame would send every value to every slice");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Adds a subtree whose input is source rows in the task that read them. */
+    private void addSourceNode(PhysicalNode node) {
+        if (node.operator() instanceof Exchange exchange) {
+            addSourceExchange(node, exchange);
+        } else if (node.operator() instanceof PhysicalOperator.PaneAggregate) {
+            addUnchanged(node);
+        } else {
+            resultsById.put(node.id(), node);
+            getConsumers(node.id()).forEach(this::addSourceNode);
+        }
+    }
+
+    private void addSourceExchange(PhysicalNode node, Exchange exchange) {
+        Routing owner = exchange.routing() != null
+                ? exchange.routing()
+                : StreamProperties.ofSource(table).routing();
+        Slicing slicing = exchange.slicing() != null || owner == null || !benefitsFromSplit(node)
+                ? exchange.slicing()
+                : chooseSlicing(owner);
+        if (slicing == null) {
+            addUnchanged(node);
+            return;
+        }
+        resultsById.put(
+                node.id(),
+                new PhysicalNode(
+                        node.id(), node.inputId(), new Exchange(exchange.routing(), exchange.order(), slicing)));
+        addSlicedConsumers(node, new SlicedRows(slicing, owner, true));
+    }
+
+    /** A compound key is frequent only if each of its columns is split. Any one suffices, so it takes the cheapest. */
+    private @Nullable Slicing chooseSlicing(Routing routing) {
+        NavigableMap<Double, Slicing> slicingsByShare = new TreeMap<>();
+        for (Expression key : routing.keys()) {
+            Optional<KeySplit> split = splits.stream()
+                    .filter(candidate -> key.equals(new ColumnReference(candidate.column(), key.type())))
+                    .findFirst();
+            if (split.isEmpty()) {
+                return null;
+            }
+            slicingsByShare.put(
+                    split.get().sumShares(),
+                    new Slicing((ColumnReference) key, split.get().keys()));
+        }
+        return slicingsByShare.isEmpty() ? null : slicingsByShare.firstEntry().getValue();
+    }
+
+    private boolean benefitsFromSplit(PhysicalNode node) {
+        return getConsumers(node.id()).stream().anyMatch(consumer -> switch (consumer.operator()) {
+            case PhysicalOperator.PaneAggregate _ -> true;
+            case PhysicalOperator.Over over -> canSplitKeys(over);
+            case Exchange _ -> false;
+            default -> benefitsFromSplit(consumer);
+        });
+    }
+
+    private static boolean canSplitKeys(PhysicalOperator.Over over) {
+        return findObstacle(over.calls()).isEmpty()
+                && over.calls().stream()
+                        .map(started -> started.call().frame())
+                        .allMatch(frame -> frame.preceding() == Frame.UNBOUNDED
+                                || (frame.unit() == Frame.Unit.ROWS && frame.preceding() < MAX_SPLIT_FRAME_ROWS));
+    }
+
+    private void addSlicedConsumers(PhysicalNode input, SlicedRows rows) {
+        for (PhysicalNode node : getConsumers(input.id())) {
+            switch (node.operator()) {
+                case PhysicalOperator.Over over -> {
+                    if (rows.acceptsOver() && (rows.slicing().column() == null || canSplitKeys(over))) {
+                        addSliced(node, new SlicedRows(rows.slicing(), over.placement(), false));
+                    } else {
+                        addAfterExchange(
+                                node,
+                                new Exchange(
+                                        over.placement(), new PhysicalOperator.MergeOrder(over.keys(), List.of())));
+                    }
+                }
+                case PhysicalOperator.WindowMerge merge ->
+                    addAfterExchange(node, new Exchange(merge.placement(), null));
+                case Exchange exchange ->
+                    addUnchanged(
+                            exchange.routing() != null
+                                    ? node
+                                    : new PhysicalNode(
+                                            node.id(), input.id(), new Exchange(rows.owner(), exchange.order())));
+                default -> addSliced(node, rows);
+            }
+        }
+    }
+
+    private void addSliced(PhysicalNode node, SlicedRows output) {
+        resultsById.put(node.id(), node);
+        addSlicedConsumers(node, output);
+    }
+
+    private void addAfterExchange(PhysicalNode node, Exchange exchange) {
+        String exchangeId = Digest.createName("owner", Objects.requireNonNull(node.inputId()), exchange);
+        resultsById.putIfAbsent(exchangeId, new PhysicalNode(exchangeId, node.inputId(), exchange));
+        addUnchanged(new PhysicalNode(node.id(), exchangeId, node.operator()));
+    }
+
+    private void addUnchanged(PhysicalNode node) {
+        resultsById.put(node.id(), node);
+        getConsumers(node.id()).forEach(this::addUnchanged);
+    }
+
+    private List<PhysicalNode> getConsumers(String nodeId) {
+        return consumersByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+    }
+}

@@ -1,0 +1,170 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StatefulOperator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Lets several tasks compute the time slices of a key in parallel, by a prefix scan over three stages of each step.
+ *
+ * <ol>
+ *   <li>A task reduces its slice to a <em>tail</em>, the state that its rows alone would leave.
+ *   <li>The key's <em>combiner</em> takes the tails in task order. It answers each with the <em>boundary</em>, the state
+ *       before that slice, and appends the tail. It sends the final state to the key's owner.
+ *   <li>A task loads the boundary into its {@link OverOperator}, computes the slice, and clears the key. The owner
+ *       then loads the final state.
+ * </ol>
+ *
+ * <p>So between steps each operator holds exactly the keys that it owns, and checkpoints and plan changes are unaware
+ * of slices. The combiner's copy starts from the state that the owner sends in the first step of a plan.
+ */
+public final class SliceBoundaries {
+    private final OverState operatorState;
+    private final OverState tails;
+    private final OverState combined;
+    private final Placement placement;
+
+    private final StateChannel initialChannel;
+    private final StateChannel tailChannel;
+    private final StateChannel boundaryChannel;
+    private final StateChannel finalChannel;
+
+    private final IntSet tailKeyIds = new IntLinkedOpenHashSet();
+    private final IntArrayList loadedKeyIds = new IntArrayList();
+    private List<ByteSlice> finalStates = List.of();
+    private boolean initialStatesSent;
+
+    /**
+     * Where the state of a key is kept and combined.
+     *
+     * @param combinerOffset the distance from an owner's task index to that of its combiner. It differs between
+     *     operators, so that one task does not combine a key for all of them.
+     */
+    public record Placement(
+            StatefulOperator.KeyFilter slicedKeys, KeyGroupFunction keyGroups, int taskCount, int combinerOffset) {}
+
+    /** Computes the key group of each row of {@code keys}, which has one vector per key of the operator. */
+    @FunctionalInterface
+    public interface KeyGroupFunction {
+        int[] computeKeyGroups(Vector[] keys, int keyCount);
+    }
+
+    /** {@code slicedInput} has the sliced rows that {@code operator} receives two stages later. */
+    public SliceBoundaries(
+            PhysicalOperator.Over plan, OverOperator operator, InputBinder slicedInput, Placement placement) {
+        this.placement = placement;
+        operatorState = operator.getState();
+        tails = new OverState(plan, slicedInput);
+        combined = new OverState(plan, slicedInput);
+        int taskCount = placement.taskCount();
+        initialChannel = new StateChannel(taskCount, messages -> replaceStates(combined, messages));
+        tailChannel = new StateChannel(taskCount, this::combineTails);
+        boundaryChannel =
+                new StateChannel(taskCount, messages -> loadedKeyIds.addAll(replaceStates(operatorState, messages)));
+        finalChannel = new StateChannel(taskCount, messages -> finalStates = messages);
+    }
+
+    /** Returns the channels from the first stage to the second, in the order in which they must be received. */
+    public List<StageChannel> listCombinerInputs() {
+        return List.of(initialChannel, tailChannel);
+    }
+
+    /** Returns the channels from the second stage to the third, which must be received before the operator's rows. */
+    public List<StageChannel> listCombinerOutputs() {
+        return List.of(boundaryChannel, finalChannel);
+    }
+
+    /** Adds a batch of the sliced input, in the first stage. */
+    public void addToTails(int rowCount) {
+        tails.accumulateBlock(rowCount);
+        for (int run = 0; run < tails.runs.runCount; run++) {
+            tailKeyIds.add(tails.runs.runKeyIds[run]);
+        }
+    }
+
+    /** Ends the first stage. */
+    public void sendTails() {
+        if (!initialStatesSent) {
+            initialStatesSent = true;
+            sendStates(initialChannel, operatorState, listOwnedSlicedKeys(), placement.combinerOffset());
+        }
+        int[] keyIds = tailKeyIds.toIntArray();
+        sendStates(tailChannel, tails, keyIds, placement.combinerOffset());
+        tails.clearStates(keyIds);
+        tails.compactDictionaries();
+        tailKeyIds.clear();
+    }
+
+    /** Ends the third stage, after the operator has finished the step. */
+    public void restoreOwnership() {
+        operatorState.clearStates(loadedKeyIds.toIntArray());
+        loadedKeyIds.clear();
+        replaceStates(operatorState, finalStates);
+        finalStates = List.of();
+    }
+
+    private void combineTails(List<ByteSlice> messages) {
+        IntSet changedKeyIds = new IntLinkedOpenHashSet();
+        for (int task = 0; task < messages.size(); task++) {
+            if (messages.get(task).length() > 0) {
+                ByteReader source = new ByteReader(messages.get(task));
+                int[] keyIds = combined.readKeys(source);
+                boundaryChannel.sendStates(task, combined, keyIds);
+                combined.appendStates(source, keyIds);
+                changedKeyIds.addAll(IntArrayList.wrap(keyIds));
+            }
+        }
+        sendStates(finalChannel, combined, changedKeyIds.toIntArray(), 0);
+        combined.compactDictionaries();
+    }
+
+    private int[] listOwnedSlicedKeys() {
+        int[] keyIds = operatorState.snapshots.listChanges(true).keyIds();
+        Vector[] keys = operatorState.runs.keys.gatherKeys(keyIds, keyIds.length);
+        return Arrays.stream(placement.slicedKeys().selectKeys(keys, keyIds.length))
+                .map(index -> keyIds[index])
+                .toArray();
+    }
+
+    /** Sends the state of each key to the task that is {@code taskOffset} after its owner. */
+    private void sendStates(StateChannel channel, OverState state, int[] keyIds, int taskOffset) {
+        int[] keyGroups = placement
+                .keyGroups()
+                .computeKeyGroups(state.runs.keys.gatherKeys(keyIds, keyIds.length), keyIds.length);
+        Map<Integer, IntArrayList> keyIdsByOwner = new TreeMap<>();
+        for (int i = 0; i < keyIds.length; i++) {
+            keyIdsByOwner
+                    .computeIfAbsent(KeyGroups.getOwner(keyGroups[i], placement.taskCount()), _ -> new IntArrayList())
+                    .add(keyIds[i]);
+        }
+        keyIdsByOwner.forEach((owner, ownedKeyIds) ->
+                channel.sendStates((owner + taskOffset) % placement.taskCount(), state, ownedKeyIds.toIntArray()));
+    }
+
+    /** Overwrites the keys that {@code messages} have, and returns their IDs. */
+    private static IntArrayList replaceStates(OverState state, List<ByteSlice> messages) {
+        IntArrayList replacedKeyIds = new IntArrayList();
+        for (ByteSlice message : messages) {
+            if (message.length() > 0) {
+                ByteReader source = new ByteReader(message);
+                int[] keyIds = state.readKeys(source);
+                state.clearStates(keyIds);
+                state.appendStates(source, keyIds);
+                replacedKeyIds.addElements(replacedKeyIds.size(), keyIds);
+            }
+        }
+        return replacedKeyIds;
+    }
+}
