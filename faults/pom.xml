@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-session</artifactId>
+      <artifactId>bullpen-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>io.bullpen</groupId>
@@ -23,4 +23,42 @@
       <artifactId>bullpen-reference</artifactId>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Collects the runtime jars in lib/ under the directory given by -Ddistribution.directory. -->
+    <profile>
+      <id>distribution</id>
+      <activation>
+        <property>
+          <name>distribution.directory</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration>
+              <outputDirectory>${distribution.directory}/lib</outputDirectory>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.11.0</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <outputDirectory>${distribution.directory}/lib</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -15,16 +15,16 @@ import java.util.List;
 import org.postgresql.PGConnection;
 
 /** The statements that a run sends to the coordinator. */
-record ClusterClient(Connection connection) {
+public record ClusterClient(Connection connection) {
     private static final DateTimeFormatter SQL_TIMESTAMP =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
 
     @FunctionalInterface
-    interface RowVisitor {
+    public interface RowVisitor {
         void visitRow(ResultSet row) throws SQLException;
     }
 
-    void createTables(Workload workload) throws SQLException, IOException {
+    public void createTables(Workload workload) throws SQLException, IOException {
         executeStatements(workload.tableStatements());
         for (var file : workload.referenceFiles().entrySet()) {
             try (Reader rows = Files.newBufferedReader(file.getValue())) {
@@ -40,19 +40,19 @@ record ClusterClient(Connection connection) {
     }
 
     /** Sends one message, so that queries are created together. */
-    void executeStatements(List<String> statements) throws SQLException {
+    public void executeStatements(List<String> statements) throws SQLException {
         try (var statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             statement.execute(String.join(";\n", statements));
         }
     }
 
-    void advanceWatermark(StreamTable stream, Instant watermark) throws SQLException {
+    public void advanceWatermark(StreamTable stream, Instant watermark) throws SQLException {
         executeStatements(List.of("ALTER TABLE %s ADVANCE WATERMARK TO TIMESTAMP '%s' FORCE"
                 .formatted(SqlScript.quoteIdentifier(stream.name()), SQL_TIMESTAMP.format(watermark))));
     }
 
-    void visitRows(String query, RowVisitor visitor) throws SQLException {
+    public void visitRows(String query, RowVisitor visitor) throws SQLException {
         try (var statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery(query)) {
             while (rows.next()) {

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from a result record the watermark at which the row becomes final. */
-final class ResultTimeReader {
+public final class ResultTimeReader {
     private final RowDecoder decoder;
     private final Vector[] row;
     private final int columnIndex;
@@ -32,7 +32,7 @@ final class ResultTimeReader {
     }
 
     /** Returns null if {@code plan} selects neither the event time nor a bound that determines the window's end. */
-    static @Nullable ResultTimeReader tryCreate(LogicalPlan plan, DataFormat format) {
+    public static @Nullable ResultTimeReader tryCreate(LogicalPlan plan, DataFormat format) {
         Map<String, Long> offsets = findTimeOffsets(plan);
         List<NamedExpression> columns = plan.root().columns();
         for (int index = 0; index < columns.size(); index++) {
@@ -43,7 +43,7 @@ final class ResultTimeReader {
         return null;
     }
 
-    long readWatermarkNanos(ByteSlice value) {
+    public long readWatermarkNanos(ByteSlice value) {
         for (Vector column : row) {
             column.reset(1);
         }

@@ -54,10 +54,16 @@ public final class CatalogLog {
 
     /** Reads the catalog once, including every transaction that was acknowledged before the call. */
     public static CompletableFuture<Catalog> readCatalog(LogService log, Namespace namespace) {
+        return replayCatalog(log, namespace, _ -> {});
+    }
+
+    /** Like {@link #readCatalog}, and passes every version to {@code versionVisitor} at least once. */
+    public static CompletableFuture<Catalog> replayCatalog(
+            LogService log, Namespace namespace, Consumer<Catalog> versionVisitor) {
         AtomicReference<Catalog> result = new AtomicReference<>(Catalog.EMPTY);
         ByteWriter partial = new ByteWriter();
         Consumer<RecordCursor> visitor =
-                record -> result.updateAndGet(current -> applyRecord(current, record, partial));
+                record -> versionVisitor.accept(result.updateAndGet(current -> applyRecord(current, record, partial)));
         return PartitionScanner.scanAll(log, Runnable::run, namespace.getCatalogPartition(), visitor)
                 .thenApply(_ -> Objects.requireNonNull(result.get()));
     }

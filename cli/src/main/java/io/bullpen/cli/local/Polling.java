@@ -4,18 +4,18 @@ import java.io.IOException;
 import java.time.Duration;
 
 /** Waits for conditions of other processes. */
-final class Polling {
+public final class Polling {
     private static final Duration INTERVAL = Duration.ofMillis(50);
 
     @FunctionalInterface
-    interface Condition {
+    public interface Condition {
         boolean isMet() throws IOException, InterruptedException;
     }
 
     private Polling() {}
 
     /** Returns false if {@code condition} is not met within {@code timeout}. */
-    static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
+    public static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         while (!condition.isMet()) {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {

@@ -1,0 +1,98 @@
+package io.bullpen.faults.audit;
+
+import io.bullpen.benchmark.ResultTimeReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.faults.history.PartitionHistory;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.reference.store.CommittedRecord;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.HdrHistogram.Histogram;
+
+/** Relates the arrival of each result to its key's previous result, and to the moment at which it became final. */
+public final class ResultTimeline {
+    public static final long LATENCY_LIMIT_MILLIS = 2000;
+
+    private final RunHistory run;
+    private final SourceSummary source;
+    private final NavigableMap<Long, Episode> episodesByEnd = new TreeMap<>();
+    private final Histogram healthyLatencyMillis = new Histogram(3);
+    private final NavigableSet<Long> delayedArrivalMillis = new TreeSet<>();
+    private final Map<String, String> violationsByTopic = new TreeMap<>();
+
+    ResultTimeline(RunHistory run, SourceSummary source) {
+        this.run = run;
+        this.source = source;
+        run.episodes().forEach(episode -> episodesByEnd.put(episode.endMillis(), episode));
+        Map<String, StandingQuery> queriesByTopic = new TreeMap<>();
+        run.catalogHistory()
+                .catalog()
+                .queries()
+                .values()
+                .forEach(entry -> queriesByTopic.put(entry.topic(), entry.query()));
+        queriesByTopic.forEach(this::readResults);
+    }
+
+    /** Returns, for each topic that has one, the first result that is misordered, repeated or committed too early. */
+    List<String> listViolations() {
+        return List.copyOf(violationsByTopic.values());
+    }
+
+    /** Returns the latencies of the results that no fault could have delayed. */
+    Histogram getHealthyLatencyMillis() {
+        return healthyLatencyMillis;
+    }
+
+    /** Returns the time from {@code startMillis} to the interval's last result that exceeded the latency limit. */
+    long measureCatchUpMillis(long startMillis, long endMillis) {
+        return Math.max(
+                0, Objects.requireNonNullElse(delayedArrivalMillis.floor(endMillis), startMillis) - startMillis);
+    }
+
+    private void readResults(String topic, StandingQuery query) {
+        ResultTimeReader reader = Objects.requireNonNull(
+                ResultTimeReader.tryCreate(query.plan(), query.format()), topic + " has no time column");
+        boolean windowed = query.plan().listNodes().stream().anyMatch(LogicalNode.WindowAggregate.class::isInstance);
+        boolean initial = run.initialQueries().contains(query.name());
+        Map<ByteBuffer, Long> lastNanosByKey = new HashMap<>();
+        for (PartitionHistory partition : run.log().listPartitions(topic)) {
+            partition.visitRecords(observation -> {
+                CommittedRecord record = observation.record();
+                long timeNanos = reader.readWatermarkNanos(ByteSlice.of(Objects.requireNonNull(record.value())));
+                Long lastNanos = lastNanosByKey.put(
+                        ByteBuffer.wrap(Objects.requireNonNullElse(record.key(), new byte[0])), timeNanos);
+                long finalityMillis = source.findFinalityMillis(timeNanos);
+                if (lastNanos != null && (timeNanos < lastNanos || (windowed && timeNanos == lastNanos))) {
+                    reportViolation(topic, record, "does not follow the previous result of its key");
+                } else if (observation.arrivalMillis() < finalityMillis) {
+                    reportViolation(topic, record, "arrived before the watermark passed it");
+                } else if (initial && finalityMillis < run.endMillis()) {
+                    recordLatency(finalityMillis, observation.arrivalMillis());
+                }
+            });
+        }
+    }
+
+    private void recordLatency(long finalityMillis, long arrivalMillis) {
+        if (arrivalMillis - finalityMillis > LATENCY_LIMIT_MILLIS) {
+            delayedArrivalMillis.add(arrivalMillis);
+        }
+        Map.Entry<Long, Episode> next = episodesByEnd.ceilingEntry(finalityMillis);
+        if (next == null || next.getValue().startMillis() > arrivalMillis) {
+            healthyLatencyMillis.recordValue(arrivalMillis - finalityMillis);
+        }
+    }
+
+    private void reportViolation(String topic, CommittedRecord record, String problem) {
+        violationsByTopic.putIfAbsent(
+                topic, "the result at offset %d of %s %s".formatted(record.offset(), topic, problem));
+    }
+}

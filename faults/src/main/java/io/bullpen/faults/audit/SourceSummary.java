@@ -1,0 +1,99 @@
+package io.bullpen.faults.audit;
+
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.faults.history.Acknowledgements;
+import io.bullpen.faults.history.PartitionHistory;
+import io.bullpen.reference.source.PartitionClassifier;
+import io.bullpen.reference.source.RecordOutcome;
+import io.bullpen.reference.store.CommittedRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Classifies the recorded source, and derives when its table watermark reached each event time. */
+final class SourceSummary {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private final Acknowledgements acknowledgements;
+    private final long startMillis;
+    private final long endMillis;
+
+    /** At index i, the append time of the record that raised the table watermark to {@code startMillis + i}. */
+    private final long[] finalityMillis;
+
+    private final List<String> lateRecords = new ArrayList<>();
+    private final List<String> rejectedRecords = new ArrayList<>();
+    private long acceptedCount;
+    private long acknowledgedCount;
+
+    SourceSummary(RunHistory run) {
+        acknowledgements = run.acknowledgements();
+        startMillis = run.startMillis();
+        endMillis = run.endMillis();
+        finalityMillis = new long[Math.toIntExact(endMillis - startMillis)];
+        StreamEntry stream = run.getStream();
+        List<PartitionHistory> partitions =
+                run.log().listPartitions(stream.table().topic());
+        for (int index = 0; index < partitions.size(); index++) {
+            readPartition(
+                    index, partitions.get(index), new PartitionClassifier(stream.table(), index, stream.advances()));
+        }
+    }
+
+    static String formatRecordId(int partition, long offset) {
+        return "partition " + partition + " offset " + offset;
+    }
+
+    long getAcceptedCount() {
+        return acceptedCount;
+    }
+
+    /** Returns the number of acknowledged records that the consumer received unchanged. */
+    long getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    List<String> listLateRecords() {
+        return lateRecords;
+    }
+
+    List<String> listRejectedRecords() {
+        return rejectedRecords;
+    }
+
+    /** Returns a lower bound of the time at which the table watermark reached {@code watermarkNanos}. */
+    long findFinalityMillis(long watermarkNanos) {
+        int index = findIndex(watermarkNanos);
+        return index == finalityMillis.length ? endMillis : finalityMillis[Math.max(index, 0)];
+    }
+
+    private void readPartition(int partition, PartitionHistory history, PartitionClassifier classifier) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        classifier.applyAdvances(0);
+        nextIndex.set(findIndex(classifier.getWatermarkNanos()) + 1);
+        history.visitRecords(observation -> {
+            CommittedRecord record = observation.record();
+            acknowledgedCount += acknowledgements.containsRecord(partition, record) ? 1 : 0;
+            switch (classifier.classifyRecord(record)) {
+                case RecordOutcome.Accepted _ -> acceptedCount++;
+                case RecordOutcome.Excluded excluded ->
+                    (excluded.reason() == RecordOutcome.Reason.LATE ? lateRecords : rejectedRecords)
+                            .add(formatRecordId(partition, record.offset()));
+                case RecordOutcome.Heartbeat _ -> {}
+            }
+            int endIndex = findIndex(classifier.getWatermarkNanos()) + 1;
+            raiseFinality(nextIndex.getAndSet(endIndex), endIndex, record.timestampMillis());
+        });
+        raiseFinality(nextIndex.get(), finalityMillis.length, endMillis);
+    }
+
+    private void raiseFinality(int fromIndex, int toIndex, long timeMillis) {
+        for (int index = fromIndex; index < Math.min(toIndex, finalityMillis.length); index++) {
+            finalityMillis[index] = Math.max(finalityMillis[index], timeMillis);
+        }
+    }
+
+    private int findIndex(long watermarkNanos) {
+        return Math.clamp(Math.floorDiv(watermarkNanos, NANOS_PER_MILLI) - startMillis, -1, finalityMillis.length);
+    }
+}

@@ -1,0 +1,45 @@
+package io.bullpen.faults.history;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.environment.log.LogService;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Everything that the catalog has ever recorded.
+ *
+ * @param catalog the latest version, plus the dropped queries that it has removed
+ * @param referenceValues every value that was written to a reference table
+ */
+public record CatalogHistory(Catalog catalog, Set<String> referenceValues) {
+    public static CatalogHistory readHistory(LogService log) {
+        SortedMap<Integer, QueryEntry> queries = new TreeMap<>();
+        Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new java.util.IdentityHashMap<>());
+        Catalog latest = CatalogLog.replayCatalog(log, Namespace.DEFAULT, version -> {
+                    queries.putAll(version.queries());
+                    version.references().values().forEach(table -> changes.addAll(table.changes()));
+                })
+                .join();
+        Set<String> values = changes.stream()
+                .flatMap(change -> change.upsertedRows().stream())
+                .flatMap(List::stream)
+                .map(String::valueOf)
+                .collect(Collectors.toSet());
+        return new CatalogHistory(latest.apply(List.copyOf(queries.values())), values);
+    }
+
+    /** Returns the definitions that the query {@code name} has had, oldest first. */
+    List<QueryEntry> listVersions(String name) {
+        return catalog.queries().values().stream()
+                .filter(entry -> entry.query().name().equals(name))
+                .toList();
+    }
+}

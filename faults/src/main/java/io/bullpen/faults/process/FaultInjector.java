@@ -1,0 +1,121 @@
+package io.bullpen.faults.process;
+
+import io.bullpen.faults.history.RecordedFeed;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Injects faults into randomly chosen nodes. */
+record FaultInjector(
+        TestCluster cluster, Sandbox sandbox, RecordedFeed feed, RandomGenerator random, Consumer<String> log) {
+    static final int FLAP_COUNT = 10;
+
+    @FunctionalInterface
+    private interface NodeFault {
+        Repair inject(TestNode node) throws IOException, InterruptedException;
+    }
+
+    /** Prefers the workers in {@code busyWorkerIds}, because the failure of an idle one tests little. */
+    Repair injectFault(FaultKind kind, Set<String> busyWorkerIds) throws IOException, InterruptedException {
+        List<TestNode> workers = new ArrayList<>(cluster.listWorkers());
+        Collections.shuffle(workers, random);
+        workers.sort(Comparator.comparing(node -> !busyWorkerIds.contains(node.getId())));
+        TestNode worker = workers.getFirst();
+        TestNode peer = workers.get(1);
+        TestNode broker =
+                cluster.listBrokers().get(random.nextInt(cluster.listBrokers().size()));
+        TestNode leader = cluster.findLeader();
+        log.accept("%s (candidates: %s, then %s; %s; %s)"
+                .formatted(kind, worker.getId(), peer.getId(), broker.getId(), leader.getId()));
+        return switch (kind) {
+            case KILL_WORKER -> worker.kill();
+            case PAUSE_WORKER -> worker.pause();
+            case TERMINATE_WORKER -> worker.terminate();
+            case ERASE_WORKER -> worker.killAndEraseDisk();
+            case REPLACE_WORKER -> {
+                cluster.addWorker().start();
+                cluster.awaitReady();
+                yield () -> cluster.removeWorker(worker);
+            }
+            case SLOW_WORKER -> pauseRepeatedly(worker, 1200, 300);
+            case FLAPPING_WORKER -> pauseRepeatedly(worker, 2600, 1400);
+            case KILL_LEADER -> leader.kill();
+            case PAUSE_LEADER -> leader.pause();
+            case TERMINATE_LEADER -> leader.terminate();
+            case KILL_COORDINATORS -> injectIntoAll(cluster.listCoordinators(), TestNode::kill);
+            case KILL_BROKER -> broker.kill();
+            case PAUSE_BROKER -> broker.pause();
+            case TERMINATE_BROKER -> broker.terminate();
+            case ERASE_BROKER -> broker.killAndEraseDisk();
+            case KILL_WORKER_THEN_WORKER -> killDuringRecovery(worker, peer);
+            case KILL_WORKER_THEN_LEADER -> killDuringRecovery(worker, leader);
+            case KILL_WORKER_THEN_BROKER -> killDuringRecovery(worker, broker);
+            case KILL_CLUSTER -> injectIntoAll(cluster.listNodes(), TestNode::kill);
+            case ADD_PARTITIONS -> {
+                feed.addPartitions(random.nextInt(1, 3));
+                yield Repair.NONE;
+            }
+            case FILL_BROKER_DISK -> fillDisk(cluster.getBrokerWithOwnDisk());
+            case ISOLATE_WORKER -> cutLinks(worker, cluster.listNodes());
+            case ISOLATE_LEADER -> cutLinks(leader, cluster.listNodes());
+            case ISOLATE_BROKER -> cutLinks(broker, cluster.listNodes());
+            case CUT_WORKER_FROM_WORKER -> cutLinks(worker, List.of(peer));
+            case CUT_WORKER_FROM_BROKERS -> cutLinks(worker, cluster.listBrokers());
+            case CUT_LEADER_FROM_WORKERS -> cutLinks(leader, workers);
+            case ONE_WAY_WORKER_TO_WORKER -> dropPackets(worker, peer);
+            case ONE_WAY_WORKER_TO_COORDINATORS ->
+                injectIntoAll(cluster.listCoordinators(), target -> dropPackets(worker, target));
+        };
+    }
+
+    /** The delay covers failure detection, fencing, restoring and the beginning of the replay. */
+    private Repair killDuringRecovery(TestNode first, TestNode second) throws IOException, InterruptedException {
+        Repair restart = first.kill();
+        Thread.sleep(random.nextInt(400, 1500));
+        return restart.andThen(second.kill());
+    }
+
+    /** Kafka exits when it cannot write its only log directory. */
+    private Repair fillDisk(TestNode broker) throws IOException, InterruptedException {
+        return broker.allowExit()
+                .andThen(sandbox.fillDisk(broker.getDiskDirectory()))
+                .andThen(broker::start);
+    }
+
+    private Repair cutLinks(TestNode node, List<TestNode> peers) throws IOException, InterruptedException {
+        return injectIntoAll(
+                peers,
+                peer -> peer.equals(node)
+                        ? Repair.NONE
+                        : dropPackets(node, peer).andThen(dropPackets(peer, node)));
+    }
+
+    private Repair dropPackets(TestNode source, TestNode target) throws IOException, InterruptedException {
+        return sandbox.dropPackets(source.getHost(), target.getHost());
+    }
+
+    private static Repair pauseRepeatedly(TestNode node, int pauseMillis, int runMillis)
+            throws IOException, InterruptedException {
+        for (int index = 0; index < FLAP_COUNT; index++) {
+            Repair resume = node.pause();
+            Thread.sleep(pauseMillis);
+            resume.run();
+            Thread.sleep(runMillis);
+        }
+        return Repair.NONE;
+    }
+
+    private static Repair injectIntoAll(List<TestNode> nodes, NodeFault fault)
+            throws IOException, InterruptedException {
+        Repair repair = Repair.NONE;
+        for (TestNode node : nodes) {
+            repair = repair.andThen(fault.inject(node));
+        }
+        return repair;
+    }
+}

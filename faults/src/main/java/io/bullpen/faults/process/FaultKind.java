@@ -1,0 +1,56 @@
+package io.bullpen.faults.process;
+
+import java.util.EnumSet;
+import java.util.Locale;
+
+/** The faults that {@link FaultInjector} can inject. */
+enum FaultKind {
+    KILL_WORKER,
+    PAUSE_WORKER,
+    TERMINATE_WORKER,
+    ERASE_WORKER,
+    REPLACE_WORKER,
+    SLOW_WORKER,
+    FLAPPING_WORKER,
+    KILL_LEADER,
+    PAUSE_LEADER,
+    TERMINATE_LEADER,
+    KILL_COORDINATORS,
+    KILL_BROKER,
+    PAUSE_BROKER,
+    TERMINATE_BROKER,
+    ERASE_BROKER,
+    KILL_WORKER_THEN_WORKER,
+    KILL_WORKER_THEN_LEADER,
+    KILL_WORKER_THEN_BROKER,
+    KILL_CLUSTER,
+    ADD_PARTITIONS,
+    FILL_BROKER_DISK,
+    ISOLATE_WORKER,
+    ISOLATE_LEADER,
+    ISOLATE_BROKER,
+    CUT_WORKER_FROM_WORKER,
+    CUT_WORKER_FROM_BROKERS,
+    CUT_LEADER_FROM_WORKERS,
+    ONE_WAY_WORKER_TO_WORKER,
+    ONE_WAY_WORKER_TO_COORDINATORS;
+
+    boolean requiresIsolation() {
+        return EnumSet.range(FILL_BROKER_DISK, ONE_WAY_WORKER_TO_COORDINATORS).contains(this);
+    }
+
+    /** Returns true if output must resume before the fault is repaired. */
+    boolean allowsOutput() {
+        return this != KILL_CLUSTER;
+    }
+
+    /** Returns true if statements must succeed again before the fault is repaired. */
+    boolean allowsStatements() {
+        return this != KILL_CLUSTER && this != KILL_COORDINATORS;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

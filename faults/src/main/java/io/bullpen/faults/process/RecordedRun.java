@@ -1,0 +1,167 @@
+package io.bullpen.faults.process;
+
+import io.bullpen.benchmark.ClusterClient;
+import io.bullpen.benchmark.Workload;
+import io.bullpen.cli.BullpenCommand;
+import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.faults.audit.Episode;
+import io.bullpen.faults.audit.RunHistory;
+import io.bullpen.faults.history.CatalogHistory;
+import io.bullpen.faults.history.KafkaClients;
+import io.bullpen.faults.history.LogHistory;
+import io.bullpen.faults.history.RecordedFeed;
+import io.bullpen.faults.history.StatementClient;
+import io.bullpen.generator.Generator;
+import io.bullpen.generator.options.Destination;
+import io.bullpen.generator.options.Disorder;
+import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Layout;
+import io.bullpen.generator.options.Parallelism;
+import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.SymbolMix;
+import io.bullpen.generator.options.TradeModel;
+import io.bullpen.kafka.KafkaLogService;
+import io.bullpen.plan.table.DataFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the workload on a started cluster while faults occur, and records the history. */
+final class RecordedRun {
+    private static final double LATE_SHARE = 0.002;
+    private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Exceeds the longest window of the workloads, so that every trade reaches every result. */
+    private static final Duration FINAL_WATERMARK_LEAD = Duration.ofMinutes(10);
+
+    private final FaultTestOptions options;
+    private final TestCluster cluster;
+    private final Sandbox sandbox;
+    private final Workload workload;
+    private final List<String> symbols;
+    private final Destination destination;
+    private final SplittableRandom random;
+    private final List<StatementClient> clients = new ArrayList<>();
+
+    RecordedRun(FaultTestOptions options, TestCluster cluster, Sandbox sandbox) throws IOException {
+        this.options = options;
+        this.cluster = cluster;
+        this.sandbox = sandbox;
+        Path directory = BullpenCommand.getWorkloadDirectory();
+        workload = Workload.readDirectory(directory, options.queryFile, Map.of(), Map.of("start", "latest"));
+        symbols = SymbolMix.resizeNames(SymbolMix.readNames(directory.resolve("symbols.csv")), options.symbolCount);
+        destination =
+                Destination.of(workload.stream().topic(), options.partitionCount, Layout.SCATTERED, DataFormat.AVRO);
+        random = new SplittableRandom(options.seed);
+    }
+
+    static void printProgress(String message) {
+        System.out.println(Instant.now().truncatedTo(java.time.temporal.ChronoUnit.MILLIS) + " " + message);
+    }
+
+    RunHistory recordHistory(Path historyDirectory) throws IOException, InterruptedException, SQLException {
+        LogHistory history = new LogHistory(Files.createDirectories(historyDirectory));
+        try (LogService log = new KafkaLogService(cluster.getBootstrapServers(), Map.of());
+                ClusterObserver observer = new ClusterObserver(cluster, destination.topic(), history)) {
+            Generator.createTopic(log, destination, Map.of());
+            observer.awaitCondition("a leader", cluster::hasLeader);
+            Set<String> queries = createQueries();
+            observer.awaitHealthyBrokers();
+            observer.awaitAssignment();
+            printProgress("running %d queries at %,d trades/s".formatted(queries.size(), options.rate));
+
+            long startMillis = System.currentTimeMillis();
+            RecordedFeed feed = new RecordedFeed(new KafkaClients(cluster.getBootstrapServers()), destination);
+            List<Episode> episodes = runUnderLoad(feed, observer, startMillis);
+            Instant end = Instant.ofEpochMilli(System.currentTimeMillis());
+            printProgress("the feed has ended, with %d aborted transactions".formatted(feed.getAbortedCount()));
+
+            try (Connection connection = openConnection()) {
+                new ClusterClient(connection).advanceWatermark(workload.stream(), end.plus(FINAL_WATERMARK_LEAD));
+            }
+            observer.awaitCommittedTime(end.plus(FINAL_WATERMARK_LEAD));
+            observer.awaitHealthyBrokers();
+            observer.awaitConsumers();
+            return new RunHistory(
+                    history,
+                    feed.getAcknowledgements(),
+                    clients.stream()
+                            .flatMap(client -> client.listAcknowledged().stream())
+                            .toList(),
+                    CatalogHistory.readHistory(log),
+                    queries,
+                    episodes,
+                    startMillis,
+                    end.toEpochMilli());
+        }
+    }
+
+    private Set<String> createQueries() throws IOException, SQLException {
+        try (Connection connection = openConnection()) {
+            ClusterClient client = new ClusterClient(connection);
+            client.createTables(workload);
+            client.executeStatements(List.of(
+                    StatementClient.CREATE_PROBE_TABLE,
+                    """
+                    CREATE QUERY %s WITH ('partitions' = '%d') AS
+                    SELECT trade_time, COUNT(*) OVER (PARTITION BY symbol ORDER BY trade_time ROWS UNBOUNDED PRECEDING) AS n
+                    FROM trades""".formatted(RunHistory.COUNTING_QUERY, options.workerCount * options.threadCount),
+                    """
+                    CREATE QUERY division_errors AS
+                    SELECT trade_time, 1000 / (quantity - 7) AS quotient FROM trades WHERE quantity < 10"""));
+            client.executeStatements(workload.queryStatements());
+            Set<String> names = new TreeSet<>();
+            client.visitRows("SHOW QUERIES", row -> names.add(row.getString("name")));
+            return names;
+        }
+    }
+
+    private List<Episode> runUnderLoad(RecordedFeed feed, ClusterObserver observer, long startMillis)
+            throws IOException, InterruptedException {
+        Generator generator = Generator.start(buildFeedOptions(), () -> CompletableFuture.completedFuture(feed));
+        for (String url : cluster.listSqlUrls(STATEMENT_TIMEOUT)) {
+            clients.add(new StatementClient(url, "client" + clients.size(), symbols, random.split()));
+        }
+        FaultInjector injector = new FaultInjector(cluster, sandbox, feed, random, RecordedRun::printProgress);
+        List<Episode> episodes = new FaultSchedule(injector, observer, clients).runFaults(options, startMillis);
+        clients.forEach(StatementClient::close);
+        generator.close();
+        generator.getCompletion().join();
+        return episodes;
+    }
+
+    private FeedOptions buildFeedOptions() {
+        Disorder usual = Disorder.DEFAULT;
+        return new FeedOptions(
+                options.seed,
+                Schedule.ofPaced(options.rate, Duration.ofDays(1)),
+                SymbolMix.of(symbols),
+                TradeModel.DEFAULT,
+                new Disorder(
+                        usual.meanDelay(),
+                        usual.maxDelay(),
+                        LATE_SHARE,
+                        usual.minLateDelay(),
+                        usual.maxLateDelay(),
+                        usual.allowedLateness()),
+                destination,
+                Parallelism.ofThreads(1));
+    }
+
+    private Connection openConnection() {
+        return SqlConnections.openConnection(
+                cluster.listSqlUrls(Duration.ofMinutes(10)).getFirst());
+    }
+}

@@ -1,0 +1,185 @@
+package io.bullpen.faults.process;
+
+import io.bullpen.cli.node.HealthReport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Three brokers, two coordinators, and workers. Closing it kills them and deletes their data, but not their logs. */
+final class TestCluster implements Closeable {
+    private static final int BROKER_COUNT = 3;
+    private static final int COORDINATOR_COUNT = 2;
+
+    private final FaultTestOptions options;
+    private final Sandbox sandbox;
+    private final List<TestNode> brokers = new ArrayList<>();
+    private final List<CoordinatorNode> coordinators = new ArrayList<>();
+    private final List<TestNode> workers = new ArrayList<>();
+    private final StringJoiner bootstrapServers = new StringJoiner(",");
+    private int nextWorkerNumber = 1;
+
+    private record CoordinatorNode(TestNode node, String sqlAddress, String httpUrl) {
+        boolean isLeader() {
+            return HealthReport.tryFetch(httpUrl).filter(HealthReport::leader).isPresent();
+        }
+    }
+
+    TestCluster(FaultTestOptions options, Sandbox sandbox) throws IOException, InterruptedException {
+        this.options = options;
+        this.sandbox = sandbox;
+        addBrokers();
+        for (int number = 1; number <= COORDINATOR_COUNT; number++) {
+            addCoordinator("coordinator-" + number);
+        }
+        while (workers.size() < options.workerCount) {
+            addWorker();
+        }
+    }
+
+    void start() throws IOException, InterruptedException {
+        if (sandbox.isIsolated()) {
+            sandbox.mountDisk(getBrokerWithOwnDisk().getDiskDirectory());
+        }
+        for (TestNode node : listNodes()) {
+            node.start();
+        }
+        awaitReady();
+    }
+
+    void awaitReady() throws IOException, InterruptedException {
+        for (TestNode node : listNodes()) {
+            node.awaitReady();
+        }
+    }
+
+    String getBootstrapServers() {
+        return bootstrapServers.toString();
+    }
+
+    List<String> listSqlUrls(Duration timeout) {
+        return coordinators.stream()
+                .map(coordinator -> "postgresql://bullpen@%s/bullpen?connectTimeout=%d&socketTimeout=%<d"
+                        .formatted(coordinator.sqlAddress(), timeout.toSeconds()))
+                .toList();
+    }
+
+    List<TestNode> listBrokers() {
+        return List.copyOf(brokers);
+    }
+
+    TestNode getBrokerWithOwnDisk() {
+        return brokers.getLast();
+    }
+
+    List<TestNode> listCoordinators() {
+        return coordinators.stream().map(CoordinatorNode::node).toList();
+    }
+
+    List<TestNode> listWorkers() {
+        return List.copyOf(workers);
+    }
+
+    List<TestNode> listNodes() {
+        return Stream.of(brokers, listCoordinators(), workers)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    boolean hasLeader() {
+        return coordinators.stream().anyMatch(CoordinatorNode::isLeader);
+    }
+
+    /** Returns the leading coordinator, or during an election the first one. */
+    TestNode findLeader() {
+        return coordinators.stream()
+                .filter(CoordinatorNode::isLeader)
+                .findFirst()
+                .orElse(coordinators.getFirst())
+                .node();
+    }
+
+    /** Returns a new worker that has not been started. */
+    TestNode addWorker() throws IOException, InterruptedException {
+        workers.add(createEngineNode(
+                "worker-" + nextWorkerNumber++,
+                sandbox.createHost(),
+                options.workerHeap,
+                List.of("worker", "--threads=" + options.threadCount)));
+        return workers.getLast();
+    }
+
+    void removeWorker(TestNode worker) throws IOException, InterruptedException {
+        worker.terminate();
+        workers.remove(worker);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            for (TestNode node : listNodes()) {
+                node.killAndEraseDisk();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void addBrokers() throws IOException, InterruptedException {
+        List<Sandbox.Host> hosts = new ArrayList<>();
+        int[] controllerPorts =
+                IntStream.generate(this::allocatePort).limit(BROKER_COUNT).toArray();
+        StringJoiner quorum = new StringJoiner(",");
+        for (int index = 0; index < BROKER_COUNT; index++) {
+            hosts.add(sandbox.createHost());
+            quorum.add("%d@%s:%d".formatted(index + 1, hosts.getLast().address(), controllerPorts[index]));
+        }
+        for (int index = 0; index < BROKER_COUNT; index++) {
+            int port = allocatePort();
+            bootstrapServers.add(hosts.get(index).address() + ":" + port);
+            brokers.add(new TestNode(
+                    "broker-" + (index + 1),
+                    hosts.get(index),
+                    options.directory,
+                    listJavaOptions("1g", "warn"),
+                    List.of(
+                            "broker",
+                            "--id=" + (index + 1),
+                            "--port=" + port,
+                            "--controller-port=" + controllerPorts[index],
+                            "--quorum=" + quorum)));
+        }
+    }
+
+    private void addCoordinator(String id) throws IOException, InterruptedException {
+        Sandbox.Host host = sandbox.createHost();
+        int sqlPort = allocatePort();
+        int httpPort = allocatePort();
+        TestNode node = createEngineNode(
+                id, host, "512m", List.of("coordinator", "--sql-port=" + sqlPort, "--http-port=" + httpPort));
+        coordinators.add(
+                new CoordinatorNode(node, host.address() + ":" + sqlPort, "http://" + host.address() + ":" + httpPort));
+    }
+
+    private TestNode createEngineNode(String id, Sandbox.Host host, String heapSize, List<String> roleArguments) {
+        List<String> arguments = new ArrayList<>(roleArguments);
+        arguments.addAll(
+                List.of("--id=" + id, "--port=" + allocatePort(), "--kafka=" + bootstrapServers, "--kafka-timeout=5m"));
+        return new TestNode(id, host, options.directory, listJavaOptions(heapSize, "error"), arguments);
+    }
+
+    private List<String> listJavaOptions(String heapSize, String logLevel) {
+        return Stream.concat(
+                        Stream.of("-Xms64m", "-Xmx" + heapSize, "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + logLevel),
+                        options.javaOptions.stream())
+                .toList();
+    }
+
+    private int allocatePort() {
+        return sandbox.allocatePort(options.basePort);
+    }
+}
