@@ -17,6 +17,7 @@
     <module>simulation</module>
     <module>exchange</module>
     <module>formats</module>
+    <module>statistics</module>
     <module>kafka</module>
     <module>broker</module>
     <module>catalog</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-statistics</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

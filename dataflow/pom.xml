@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-statistics</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
       <artifactId>bullpen-formats</artifactId>
     </dependency>
     <dependency>

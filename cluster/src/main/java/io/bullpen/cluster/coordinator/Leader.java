@@ -28,6 +28,7 @@ final class Leader {
     private final CatalogWriter writer;
     private final Membership membership;
     private final GenerationManager generations;
+    private final SampleCollector samples;
     private final Deque<Operation> operations = new ArrayDeque<>();
     private @Nullable HoldProtocol currentHold;
     private boolean busy;
@@ -46,11 +47,13 @@ final class Leader {
         this.term = term;
         this.writer = writer;
         membership = new Membership(term);
+        samples = new SampleCollector(writer::getCatalog);
         generations = new GenerationManager(environment, term, writer, membership);
         lastTickMillis = term.getElapsedMillis();
     }
 
     void start() {
+        samples.start(term);
         term.schedulePeriodically(LEASE_RENEWAL_MILLIS, writer::renewLease);
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextOperation();
@@ -70,11 +73,17 @@ final class Leader {
         return status;
     }
 
+    SampleCollector getSamples() {
+        return samples;
+    }
+
     void onMessage(NodeMessage message) {
         if (message instanceof NodeMessage.Heartbeat heartbeat) {
             membership.onHeartbeat(heartbeat, writer.getCatalog().version());
         } else if (message instanceof NodeMessage.HoldReply reply && currentHold != null) {
             currentHold.onReply(reply);
+        } else if (message instanceof NodeMessage.ReaderSample sample) {
+            samples.onSample(sample);
         }
     }
 

@@ -3,6 +3,7 @@ package io.bullpen.cluster.protocol;
 import io.bullpen.dataflow.task.TaskId;
 import io.bullpen.dataflow.task.TaskMessage;
 import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.statistics.SampleReport;
 import java.util.List;
 
 /** A message between nodes. */
@@ -30,6 +31,9 @@ public sealed interface NodeMessage {
 
     /** Confirms a {@link HoldRequest}. */
     record HoldReply(TaskId task, long catalogVersion, long earliestCutNanos) implements NodeMessage {}
+
+    /** Carries a sample of one task's source rows to the leader. */
+    record ReaderSample(int dataflowId, SampleReport report) implements NodeMessage {}
 
     /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */
     record WorkerIdentity(String id, long incarnation, String address, int threadCount) {}

@@ -20,6 +20,7 @@ import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.statistics.SampleReport;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -243,6 +244,14 @@ public final class Worker implements AutoCloseable {
                 onMessage(envelope);
             } else {
                 environment.sendMessage(address, envelope);
+            }
+        }
+
+        @Override
+        public void reportSample(TaskId task, SampleReport report) {
+            LeaderEntry leader = catalogLog.getCatalog().leader();
+            if (leader != null) {
+                environment.sendMessage(leader.address(), new NodeMessage.ReaderSample(task.dataflowId(), report));
             }
         }
 

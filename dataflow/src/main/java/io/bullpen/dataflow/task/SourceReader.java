@@ -12,6 +12,8 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.statistics.RowSampler;
+import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ final class SourceReader {
     private final RecordClassifier classifier;
     private final SideOutputs sideOutputs;
     private final RowBuffer buffer;
+    private final RowSampler sampler;
     private @Nullable LogReader reader;
     private int knownAdvanceCount;
     private long catalogVersion;
@@ -46,6 +49,12 @@ final class SourceReader {
         sideOutputs = new SideOutputs(context, stream, sink);
         buffer = new RowBuffer(stream.table(), context.getSettings());
         context.scope().addCloseAction(buffer::close);
+        sampler = new RowSampler(stream.table(), context.id().index(), context.getTaskCount());
+        context.scope()
+                .schedulePeriodically(
+                        SampleReport.INTERVAL_MILLIS,
+                        () -> sampler.takeReport()
+                                .ifPresent(report -> context.host().reportSample(context.id(), report)));
         Map<Integer, SourcePoint> replayPoints = new HashMap<>();
         context.getCheckpoint().replayPoints().forEach(point -> replayPoints.put(point.partition(), point));
         for (int index = 0; index < stream.partitionCount(); index++) {
@@ -198,6 +207,7 @@ final class SourceReader {
                 partition.raiseWatermark(Math.max(cappedNanos, Long.MIN_VALUE + latenessNanos) - latenessNanos);
                 long sequence = Position.toSequence(partition.getIndex(), record.getOffset());
                 if (!restored.isAbove(timeNanos, sequence)) {
+                    sampler.offerRow(chunk.getColumns(), chunk.getRowCount(), sequence);
                     buffer.acceptRow(timeNanos, sequence, record.getValueLength());
                     maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
                 }

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.statistics.SampleReport;
 import java.util.concurrent.CompletableFuture;
 
 /** What a worker provides to its tasks. Any task's thread may call it. */
@@ -20,6 +21,9 @@ public interface TaskHost {
 
     /** Delivers messages between two tasks in order, unless the link fails. */
     void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message);
+
+    /** Sends a sample of the task's source rows to the leader. It may be lost. */
+    void reportSample(TaskId task, SampleReport report);
 
     /** Reports that the task has stopped. */
     void reportFailure(TaskId task, Throwable failure);

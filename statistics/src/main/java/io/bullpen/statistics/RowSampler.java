@@ -1,0 +1,108 @@
+package io.bullpen.statistics;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.state.VectorCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Samples the rows of one reader. A row that is not sampled costs one decrement. The gaps are random, so that a periodic
+ * feed cannot bias the sample, and their mean follows the rate, so that a report has about {@code targetCount} rows.
+ */
+public final class RowSampler {
+    /** In two reports per task, a value with a tenth of one task's fair share of the rows appears about 19 times. */
+    private static final int MIN_ROWS_PER_TASK = 96;
+
+    private final StreamTable table;
+    private final int targetCount;
+    private final SplittableRandom random;
+    private final DistinctStringCounter distinctStrings;
+    private final List<SampledRow> rows = new ArrayList<>();
+
+    /** The rows since the last report, including those that {@link #remainingGap} has yet to skip. */
+    private long scheduledCount = 1;
+
+    private long remainingGap = 1;
+    private long meanGap = 1;
+
+    public RowSampler(StreamTable table, int taskIndex, int taskCount) {
+        this.table = table;
+        targetCount = Math.max(MIN_ROWS_PER_TASK, SampleInterval.MAX_RETAINED_ROWS / taskCount);
+        random = new SplittableRandom(taskIndex);
+        distinctStrings = new DistinctStringCounter(table);
+    }
+
+    public void offerRow(Vector[] columns, int row, long sequence) {
+        if (--remainingGap == 0) {
+            sampleRow(columns, row, sequence);
+        }
+    }
+
+    /** Returns the rows since the last call, unless none was sampled. */
+    public Optional<SampleReport> takeReport() {
+        long rowCount = scheduledCount - remainingGap;
+        Optional<SampleReport> report = rows.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new SampleReport(rowCount, rows.size(), encodeRows(), distinctStrings.encodeSketches()));
+        rows.clear();
+        meanGap = Math.max(1, rowCount / targetCount);
+        scheduledCount = 0;
+        scheduleNextRow();
+        return report;
+    }
+
+    private void sampleRow(Vector[] columns, int row, long sequence) {
+        rows.add(SampledRow.copyRow(columns, table.columns().size(), row, sequence));
+        distinctStrings.addNewStrings(columns);
+        if (rows.size() == 2 * targetCount) {
+            rows.removeIf(_ -> random.nextBoolean());
+            meanGap *= 2;
+        }
+        scheduleNextRow();
+    }
+
+    private void scheduleNextRow() {
+        remainingGap = random.nextLong(1, 2 * meanGap);
+        scheduledCount += remainingGap;
+    }
+
+    private ByteSlice encodeRows() {
+        ByteWriter target = new ByteWriter();
+        int[] indexes = IntStream.range(0, rows.size()).toArray();
+        for (int index = 0; index < table.columns().size(); index++) {
+            VectorCodec.writeRows(target, SampledRow.extractColumn(rows, table, index), indexes, rows.size());
+        }
+        VectorCodec.writeRows(
+                target,
+                Vector.of(
+                        SqlType.BIGINT, rows.stream().map(SampledRow::sequence).toList()),
+                indexes,
+                rows.size());
+        return ByteSlice.of(target.toSlice().copyBytes());
+    }
+
+    static List<SampledRow> decodeRows(StreamTable table, SampleReport report) {
+        ByteReader source = new ByteReader(report.columns());
+        Vector[] columns = Stream.concat(table.columns().stream().map(Column::type), Stream.of(SqlType.BIGINT))
+                .map(Vector::new)
+                .toArray(Vector[]::new);
+        for (Vector column : columns) {
+            VectorCodec.readRows(source, column, report.sampledCount());
+        }
+        int columnCount = table.columns().size();
+        return IntStream.range(0, report.sampledCount())
+                .mapToObj(row -> SampledRow.copyRow(
+                        columns, columnCount, row, columns[columnCount].getWords()[row]))
+                .toList();
+    }
+}
