@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-plan</artifactId>
+      <artifactId>bullpen-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

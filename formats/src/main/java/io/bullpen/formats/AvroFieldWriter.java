@@ -5,17 +5,18 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
-import io.bullpen.data.Vector;
 
 /** Writes a column in Avro's binary encoding. */
 final class AvroFieldWriter extends FieldWriter {
     private static final String NULL_BRANCH = "\0";
-    private static final String VALUE_BRANCH = "\2";
+    private static final byte VALUE_BRANCH = 2;
 
+    private final int branchBytes;
     private final long unitNanos;
 
     AvroFieldWriter(Column column) {
-        super(column.type(), column.nullable() ? VALUE_BRANCH : "", NULL_BRANCH);
+        super(column.type(), NULL_BRANCH);
+        branchBytes = column.nullable() ? 1 : 0;
         unitNanos = AvroSchemas.getUnitNanos(type);
     }
 
@@ -30,16 +31,38 @@ final class AvroFieldWriter extends FieldWriter {
     }
 
     @Override
-    int putValue(byte[] target, int index, Vector column, int row) {
-        long word = column.getWords()[row];
-        return switch (type.kind()) {
-            case BOOLEAN -> putBytes(target, index, word, 1);
-            case DOUBLE -> putBytes(target, index, word, Double.BYTES);
-            case INT, BIGINT, INTERVAL -> ByteWriter.putPaddedVarint(target, index, word);
-            case TIMESTAMP -> ByteWriter.putPaddedVarint(target, index, toEpoch(word));
-            case DECIMAL -> putDecimal(target, index, column.getHighWord(row), word);
-            case VARCHAR -> putString(target, index, column.getDictionary(), (int) word);
-        };
+    int putBoolean(byte[] target, int index, int row) {
+        return putBytes(target, putBranch(target, index), column.getWords()[row], 1);
+    }
+
+    @Override
+    int putInteger(byte[] target, int index, int row) {
+        return ByteWriter.putPaddedVarint(target, putBranch(target, index), column.getWords()[row]);
+    }
+
+    @Override
+    int putDouble(byte[] target, int index, int row) {
+        return putBytes(target, putBranch(target, index), column.getWords()[row], Double.BYTES);
+    }
+
+    @Override
+    int putDecimal(byte[] target, int index, int row) {
+        return putUnscaled(target, putBranch(target, index), column.getHighWord(row), column.getWords()[row]);
+    }
+
+    @Override
+    int putTimestamp(byte[] target, int index, int row) {
+        return ByteWriter.putPaddedVarint(target, putBranch(target, index), toEpoch(column.getWords()[row]));
+    }
+
+    @Override
+    int putString(byte[] target, int index, int row) {
+        return putEntry(target, putBranch(target, index), column.getDictionary(), (int) column.getWords()[row]);
+    }
+
+    private int putBranch(byte[] target, int index) {
+        target[index] = VALUE_BRANCH;
+        return index + branchBytes;
     }
 
     /** Divides by constants, which compile to multiplications. */
@@ -55,7 +78,7 @@ final class AvroFieldWriter extends FieldWriter {
     }
 
     /** Writes the shortest big-endian two's-complement form, after its length. */
-    private static int putDecimal(byte[] target, int index, long high, long low) {
+    private static int putUnscaled(byte[] target, int index, long high, long low) {
         boolean wide = high != low >> 63;
         long leading = wide ? high : low;
         int length = (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(leading ^ (leading >> 63))) >>> 3;
@@ -67,7 +90,7 @@ final class AvroFieldWriter extends FieldWriter {
         return end;
     }
 
-    private static int putString(byte[] target, int index, StringDictionary dictionary, int code) {
+    private static int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
         int offset = dictionary.getOffset(code);
         int length = dictionary.getLength(code);
         if (length < Long.BYTES) {

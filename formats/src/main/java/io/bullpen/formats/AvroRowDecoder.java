@@ -4,7 +4,6 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
-import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,6 +16,11 @@ final class AvroRowDecoder implements RowDecoder {
     private static final int MAX_DECIMAL_BYTES = 16;
 
     private final ColumnDomain[] domains;
+    private final AvroFieldSequence fields;
+
+    /** The index of the column that is being read, which {@link #fields} sets. */
+    int field;
+
     private int index;
     private int end;
 
@@ -24,65 +28,63 @@ final class AvroRowDecoder implements RowDecoder {
         domains = columns.stream()
                 .map(column -> new ColumnDomain(column, AvroSchemas.getUnitNanos(column.type())))
                 .toArray(ColumnDomain[]::new);
+        fields = AvroFieldSequence.of(columns);
     }
 
     @Override
     public @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
         index = offset;
         end = offset + length;
-        for (int i = 0; i < domains.length; i++) {
-            try {
-                readField(source, domains[i], columns[i], row);
-            } catch (InvalidRecordException e) {
-                return e.describeFor(domains[i].column);
-            }
+        try {
+            fields.readFields(this, source, columns, row);
+        } catch (InvalidRecordException e) {
+            return e.describeFor(domains[field].column);
         }
         return index == end ? null : (end - index) + " bytes follow the last column";
     }
 
-    private void readField(byte[] source, ColumnDomain domain, Vector target, int row) throws InvalidRecordException {
-        if (domain.nullable) {
-            long branch = readSmallLong(source);
-            if (branch == 0) {
-                target.setMark(row, Vector.NULL);
-                return;
-            }
-            if (branch != 1) {
-                throw new InvalidRecordException("union branch " + branch + " is not 0 (null) or 1");
-            }
-            target.setMark(row, Vector.PRESENT);
+    /** Reads the union branch of a nullable field, and returns true if a value follows. */
+    boolean readPresence(byte[] source, Vector target, int row) throws InvalidRecordException {
+        long branch = readSmallLong(source);
+        if ((branch & ~1) != 0) {
+            throw new InvalidRecordException("union branch " + branch + " is not 0 (null) or 1");
         }
-        long[] words = target.getWords();
-        switch (domain.kind) {
-            case BOOLEAN -> words[row] = readBoolean(source);
-            case INT -> words[row] = domain.checkRange(readLong(source));
-            case BIGINT, INTERVAL -> words[row] = readLong(source);
-            case DOUBLE -> words[row] = readDouble(source);
-            case TIMESTAMP -> words[row] = domain.convertEpoch(readLong(source));
-            case VARCHAR -> words[row] = readString(source, target.getDictionary());
-            case DECIMAL -> readDecimal(source, domain, target, row);
-        }
+        target.setMark(row, branch == 0 ? Vector.NULL : Vector.PRESENT);
+        return branch != 0;
     }
 
-    private long readBoolean(byte[] source) throws InvalidRecordException {
+    void readBoolean(byte[] source, Vector target, int row) throws InvalidRecordException {
         byte value = source[skipBytes(1)];
         if ((value & ~1) != 0) {
             throw InvalidRecordException.ofRange(value, SqlType.BOOLEAN);
         }
-        return value;
+        target.getWords()[row] = value;
     }
 
-    private long readDouble(byte[] source) throws InvalidRecordException {
-        return ColumnDomain.convertDouble(Double.longBitsToDouble(ByteReader.getLong(source, skipBytes(Double.BYTES))));
+    void readInt(byte[] source, Vector target, int row) throws InvalidRecordException {
+        target.getWords()[row] = domains[field].checkRange(readLong(source));
     }
 
-    private int readString(byte[] source, StringDictionary dictionary) throws InvalidRecordException {
+    void readBigint(byte[] source, Vector target, int row) throws InvalidRecordException {
+        target.getWords()[row] = readLong(source);
+    }
+
+    void readDouble(byte[] source, Vector target, int row) throws InvalidRecordException {
+        long bits = ByteReader.getLong(source, skipBytes(Double.BYTES));
+        target.getWords()[row] = ColumnDomain.convertDouble(Double.longBitsToDouble(bits));
+    }
+
+    void readTimestamp(byte[] source, Vector target, int row) throws InvalidRecordException {
+        target.getWords()[row] = domains[field].convertEpoch(readLong(source));
+    }
+
+    void readString(byte[] source, Vector target, int row) throws InvalidRecordException {
         int start = skipBytes(readSmallLong(source));
         Utf8.checkBytes(source, start, index);
-        return dictionary.intern(source, start, index - start);
+        target.getWords()[row] = target.getDictionary().intern(source, start, index - start);
     }
 
-    private void readDecimal(byte[] source, ColumnDomain domain, Vector target, int row) throws InvalidRecordException {
+    void readDecimal(byte[] source, Vector target, int row) throws InvalidRecordException {
         int start = skipBytes(readSmallLong(source));
         int length = index - start;
         if (length == 0) {
@@ -96,7 +98,7 @@ final class AvroRowDecoder implements RowDecoder {
             long bytes = length == Long.BYTES
                     ? ByteReader.getLong(source, start)
                     : ByteReader.getPartialLong(source, start, length);
-            long value = domain.checkRange(Long.reverseBytes(bytes) >> (Long.SIZE - Byte.SIZE * length));
+            long value = domains[field].checkRange(Long.reverseBytes(bytes) >> (Long.SIZE - Byte.SIZE * length));
             target.setWide(row, value >> 63, value);
         } else if (length <= MAX_DECIMAL_BYTES) {
             ColumnDomain.storeDecimal(

@@ -5,56 +5,60 @@ import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 
-/** Appends one column to every row of a {@link RowBuffer}. */
+/**
+ * Writes the values of one column. {@link FieldSequence} calls the {@code put} method of the column's type, which
+ * returns the index after the field and may change the 8 bytes from there.
+ */
 abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
     final SqlType type;
-    private final ByteConstant valuePrefix;
+    Vector column;
     private final ByteConstant nullField;
 
-    /** Creates a writer that writes {@code valuePrefix} before a value, and {@code nullField} alone for NULL. */
-    FieldWriter(SqlType type, String valuePrefix, String nullField) {
+    FieldWriter(SqlType type, String nullField) {
         this.type = type;
-        this.valuePrefix = new ByteConstant(valuePrefix);
         this.nullField = new ByteConstant(nullField);
+        column = new Vector(type);
     }
 
-    /** Returns the largest size of a value, apart from the contents of a string. */
+    /** Returns the most bytes by which a field, apart from the contents of a string, exceeds a NULL field. */
     abstract int getMaxValueBytes();
 
     /** Returns the largest number of bytes that one byte of a string becomes. */
     abstract int getMaxExpansion();
 
-    /** Writes a value that is not NULL, and returns the index after it. */
-    abstract int putValue(byte[] target, int index, Vector column, int row);
+    abstract int putBoolean(byte[] target, int index, int row);
 
-    final int getFixedBytes() {
-        return Math.max(valuePrefix.getLength() + getMaxValueBytes(), nullField.getLength());
+    abstract int putInteger(byte[] target, int index, int row);
+
+    abstract int putDouble(byte[] target, int index, int row);
+
+    abstract int putDecimal(byte[] target, int index, int row);
+
+    abstract int putTimestamp(byte[] target, int index, int row);
+
+    abstract int putString(byte[] target, int index, int row);
+
+    final boolean isNull(int row) {
+        return column.getMark(row) != Vector.PRESENT;
     }
 
-    final void addStringLengths(Vector column, RowBuffer buffer) {
-        if (type.kind() != TypeKind.VARCHAR) {
-            return;
-        }
-        StringDictionary dictionary = column.getDictionary();
-        long[] codes = column.getWords();
-        int expansion = getMaxExpansion();
-        for (int i = 0; i < buffer.rowCount; i++) {
-            int row = buffer.rows[i];
-            if (column.getMark(row) == Vector.PRESENT) {
-                buffer.maxLengths[i] += expansion * dictionary.getLength((int) codes[row]);
+    final int putNull(byte[] target, int index, int row) {
+        return nullField.copyTo(target, index);
+    }
+
+    /** Starts a batch, and returns a bound on the size of the field in any of its selected rows. */
+    final int bindColumn(Vector batch, int[] rows, int count) {
+        column = batch;
+        int maxLength = 0;
+        if (type.kind() == TypeKind.VARCHAR) {
+            StringDictionary dictionary = batch.getDictionary();
+            long[] codes = batch.getWords();
+            for (int i = 0; i < count; i++) {
+                if (!isNull(rows[i])) {
+                    maxLength = Math.max(maxLength, dictionary.getLength((int) codes[rows[i]]));
+                }
             }
         }
-    }
-
-    final void appendColumn(Vector column, RowBuffer buffer) {
-        byte[] target = buffer.getBytes();
-        int[] rows = buffer.rows;
-        int[] ends = buffer.ends;
-        int rowCount = buffer.rowCount;
-        for (int i = 0; i < rowCount; i++) {
-            ends[i] = column.getMark(rows[i]) == Vector.PRESENT
-                    ? putValue(target, valuePrefix.copyTo(target, ends[i]), column, rows[i])
-                    : nullField.copyTo(target, ends[i]);
-        }
+        return nullField.getLength() + getMaxValueBytes() + getMaxExpansion() * maxLength;
     }
 }

@@ -7,19 +7,22 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.table.DataFormat;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Appends result rows to byte buffers in the {@link io.bullpen.data.EncodedRecords} layout. Selected rows must hold no
  * evaluation error, and NULL only in nullable columns. An instance belongs to one thread.
  */
 public final class RowEncoder {
+    /** The body length, the lengths of key and value, and the bytes after them that a writer may change. */
+    private static final int FRAMING_BYTES = Integer.BYTES + 2 * ByteWriter.MAX_VARINT_BYTES + Long.BYTES;
+
+    private static final int MAX_ONE_BYTE_VARINT = 63;
+
     private final FieldWriter[] keyWriters;
     private final FieldWriter[] columnWriters;
+    private final FieldSequence keyFields;
+    private final FieldSequence columnFields;
     private final ByteConstant valueSuffix;
-    private final int fixedBytes;
-    private final RowBuffer buffer = new RowBuffer();
-    private final int[] keyEnds = new int[RowBuffer.CAPACITY];
 
     private RowEncoder(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
         keyWriters = new FieldWriter[keyTypes.size()];
@@ -29,11 +32,9 @@ public final class RowEncoder {
             case AVRO -> new AvroFieldWriter(columns.get(i));
             case JSON -> TextFieldWriter.ofJsonMember(columns.get(i), i);
         });
+        keyFields = FieldSequence.of(keyWriters);
+        columnFields = FieldSequence.of(columnWriters);
         valueSuffix = new ByteConstant(format == DataFormat.JSON ? "}" : "");
-        fixedBytes = valueSuffix.getLength()
-                + Stream.concat(Arrays.stream(keyWriters), Arrays.stream(columnWriters))
-                        .mapToInt(FieldWriter::getFixedBytes)
-                        .sum();
     }
 
     public static RowEncoder create(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
@@ -42,60 +43,54 @@ public final class RowEncoder {
 
     /** Appends the first {@code count} of {@code rows} to {@code target}. */
     public void encodeRows(Vector[] keys, Vector[] columns, int[] rows, int count, ByteWriter target) {
-        for (int first = 0; first < count; first += buffer.rowCount) {
-            fillBuffer(keys, columns, rows, first, count);
-            for (int i = 0; i < buffer.rowCount; i++) {
-                appendRecord(i, target);
-            }
+        int maxBytes = bindColumns(keys, columns, rows, count);
+        for (int i = 0; i < count; i++) {
+            appendRecord(rows[i], maxBytes, target);
         }
     }
 
     /** Appends each of the first {@code count} of {@code rows} to {@code targets[partitions[row]]}. */
     public void encodeRows(
             Vector[] keys, Vector[] columns, int[] rows, int count, int[] partitions, ByteWriter[] targets) {
-        for (int first = 0; first < count; first += buffer.rowCount) {
-            fillBuffer(keys, columns, rows, first, count);
-            for (int i = 0; i < buffer.rowCount; i++) {
-                appendRecord(i, targets[partitions[buffer.rows[i]]]);
-            }
+        int maxBytes = bindColumns(keys, columns, rows, count);
+        for (int i = 0; i < count; i++) {
+            appendRecord(rows[i], maxBytes, targets[partitions[rows[i]]]);
         }
     }
 
-    private void fillBuffer(Vector[] keys, Vector[] columns, int[] rows, int first, int end) {
-        buffer.selectRows(rows, first, Math.min(end - first, RowBuffer.CAPACITY), fixedBytes);
-        addStringLengths(keyWriters, keys);
-        addStringLengths(columnWriters, columns);
-        buffer.allocateRegions();
-        appendColumns(keyWriters, keys);
-        System.arraycopy(buffer.ends, 0, keyEnds, 0, buffer.rowCount);
-        appendColumns(columnWriters, columns);
-    }
-
-    private void addStringLengths(FieldWriter[] writers, Vector[] vectors) {
-        for (int i = 0; i < writers.length; i++) {
-            writers[i].addStringLengths(vectors[i], buffer);
+    /** Returns a bound on the size of any selected row's record. */
+    private int bindColumns(Vector[] keys, Vector[] columns, int[] rows, int count) {
+        int maxBytes = FRAMING_BYTES + valueSuffix.getLength();
+        for (int i = 0; i < keyWriters.length; i++) {
+            maxBytes += keyWriters[i].bindColumn(keys[i], rows, count);
         }
-    }
-
-    private void appendColumns(FieldWriter[] writers, Vector[] vectors) {
-        for (int i = 0; i < writers.length; i++) {
-            writers[i].appendColumn(vectors[i], buffer);
+        for (int i = 0; i < columnWriters.length; i++) {
+            maxBytes += columnWriters[i].bindColumn(columns[i], rows, count);
         }
+        return maxBytes;
     }
 
-    private void appendRecord(int bufferRow, ByteWriter target) {
-        byte[] source = buffer.getBytes();
-        int keyStart = buffer.starts[bufferRow];
-        int keyLength = keyEnds[bufferRow] - keyStart;
-        int fieldsLength = buffer.ends[bufferRow] - keyEnds[bufferRow];
-        byte[] bytes = target.reserve(keyLength + fieldsLength + Integer.BYTES + 2 * ByteWriter.MAX_VARINT_BYTES);
+    private void appendRecord(int row, int maxBytes, ByteWriter target) {
+        byte[] bytes = target.reserve(maxBytes);
         int bodyStart = target.getLength() + Integer.BYTES;
-        int index = ByteWriter.putVarint(bytes, bodyStart, keyWriters.length == 0 ? -1 : keyLength);
-        System.arraycopy(source, keyStart, bytes, index, keyLength);
-        index = ByteWriter.putVarint(bytes, index + keyLength, (long) fieldsLength + valueSuffix.getLength());
-        System.arraycopy(source, keyStart + keyLength, bytes, index, fieldsLength);
-        int end = valueSuffix.copyTo(bytes, index + fieldsLength);
+        int keyEnd = keyWriters.length == 0
+                ? ByteWriter.putVarint(bytes, bodyStart, -1)
+                : insertLength(bytes, bodyStart, keyFields.putFields(keyWriters, bytes, bodyStart + 1, row));
+        int fieldsEnd = columnFields.putFields(columnWriters, bytes, keyEnd + 1, row);
+        int end = insertLength(bytes, keyEnd, valueSuffix.copyTo(bytes, fieldsEnd));
         ByteWriter.putInt(bytes, bodyStart - Integer.BYTES, end - bodyStart);
         target.setLength(end);
+    }
+
+    /** Puts the length of the bytes in {@code (index, end)} before them, moving them if it needs more than one byte. */
+    private static int insertLength(byte[] bytes, int index, int end) {
+        int length = end - index - 1;
+        if (length > MAX_ONE_BYTE_VARINT) {
+            int varintBytes = Math.ceilDiv(Integer.SIZE + 1 - Integer.numberOfLeadingZeros(length), 7);
+            System.arraycopy(bytes, index + 1, bytes, index + varintBytes, length);
+            return ByteWriter.putVarint(bytes, index, length) + length;
+        }
+        bytes[index] = (byte) (length << 1);
+        return end;
     }
 }

@@ -7,7 +7,6 @@ import io.bullpen.data.Column;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
-import io.bullpen.data.Vector;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
 
@@ -23,6 +22,7 @@ final class TextFieldWriter extends FieldWriter {
             .mapToObj(control -> new ByteConstant(escapeJson(Character.toString(control))))
             .toArray(ByteConstant[]::new);
 
+    private final ByteConstant prefix;
     private final boolean json;
     private final char delimiter;
     /** Characters below this one are escaped. */
@@ -32,7 +32,8 @@ final class TextFieldWriter extends FieldWriter {
     private final StringBuilder text = new StringBuilder();
 
     private TextFieldWriter(SqlType type, String prefix, boolean json) {
-        super(type, prefix, json ? prefix + "null" : prefix);
+        super(type, json ? prefix + "null" : prefix);
+        this.prefix = new ByteConstant(prefix);
         this.json = json;
         delimiter = json ? '"' : '|';
         firstLiteral = json ? ' ' : '\0';
@@ -63,16 +64,36 @@ final class TextFieldWriter extends FieldWriter {
     }
 
     @Override
-    int putValue(byte[] target, int index, Vector column, int row) {
-        long word = column.getWords()[row];
-        return switch (type.kind()) {
-            case BOOLEAN -> (word != 0 ? TRUE : FALSE).copyTo(target, index);
-            case INT, BIGINT, INTERVAL, DECIMAL -> putNumber(target, index, column, row);
-            case DOUBLE -> drainText(target, index, text.append(Double.longBitsToDouble(word)));
-            case TIMESTAMP -> putQuote(target, timestamps.putTimestamp(target, putQuote(target, index), word));
-            case VARCHAR ->
-                putQuote(target, putString(target, putQuote(target, index), column.getDictionary(), (int) word));
-        };
+    int putBoolean(byte[] target, int index, int row) {
+        return (column.getWords()[row] != 0 ? TRUE : FALSE).copyTo(target, prefix.copyTo(target, index));
+    }
+
+    @Override
+    int putInteger(byte[] target, int index, int row) {
+        return putDecimal(target, index, row);
+    }
+
+    @Override
+    int putDouble(byte[] target, int index, int row) {
+        return drainText(
+                target, prefix.copyTo(target, index), text.append(Double.longBitsToDouble(column.getWords()[row])));
+    }
+
+    @Override
+    int putDecimal(byte[] target, int index, int row) {
+        return putNumber(target, prefix.copyTo(target, index), row);
+    }
+
+    @Override
+    int putTimestamp(byte[] target, int index, int row) {
+        int start = putQuote(target, prefix.copyTo(target, index));
+        return putQuote(target, timestamps.putTimestamp(target, start, column.getWords()[row]));
+    }
+
+    @Override
+    int putString(byte[] target, int index, int row) {
+        int start = putQuote(target, prefix.copyTo(target, index));
+        return putQuote(target, putEntry(target, start, column.getDictionary(), (int) column.getWords()[row]));
     }
 
     private int putQuote(byte[] target, int index) {
@@ -80,7 +101,7 @@ final class TextFieldWriter extends FieldWriter {
         return json ? index + 1 : index;
     }
 
-    private int putNumber(byte[] target, int index, Vector column, int row) {
+    private int putNumber(byte[] target, int index, int row) {
         long value = column.getWords()[row];
         if (value == Long.MIN_VALUE || column.getHighWord(row) != value >> 63) {
             Object boxed = column.getObject(row);
@@ -113,7 +134,7 @@ final class TextFieldWriter extends FieldWriter {
         return index + length;
     }
 
-    private int putString(byte[] target, int index, StringDictionary dictionary, int code) {
+    private int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
         byte[] source = dictionary.getBytes();
         int offset = dictionary.getOffset(code);
         int length = dictionary.getLength(code);

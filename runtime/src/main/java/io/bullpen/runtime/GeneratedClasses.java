@@ -10,6 +10,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -42,7 +44,10 @@ public final class GeneratedClasses<S, T> {
     }
 
     private T createInstance(S shape) {
-        Method method = type.getMethods()[0];
+        Method method = Arrays.stream(type.getMethods())
+                .filter(each -> Modifier.isAbstract(each.getModifiers()))
+                .findFirst()
+                .orElseThrow();
         var signature = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                 .describeConstable()
                 .orElseThrow();
