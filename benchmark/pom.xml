@@ -31,6 +31,18 @@
       <artifactId>bullpen-sql</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-dataflow</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-session</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -1,0 +1,77 @@
+package io.bullpen.benchmark.graph;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Column;
+import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.formats.RowDecoder;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The source rows that one task has received for the next step. */
+final class DecodedRows implements TaskGraph.SourceRows {
+    private static final int CAPACITY = Vector.BATCH_CAPACITY;
+
+    private final RowDecoder decoder;
+    private final List<SqlType> types;
+    private final List<StringDictionary> dictionaries;
+    private final List<Vector[]> batches = new ArrayList<>();
+    private int rowCount;
+    private int loadedBatchCount;
+    private long nextOffset;
+
+    DecodedRows(StreamTable table) {
+        decoder = RowDecoder.create(table);
+        types = Stream.concat(table.columns().stream().map(Column::type), Stream.of(SqlType.BIGINT))
+                .toList();
+        dictionaries =
+                Stream.generate(StringDictionary::new).limit(types.size()).toList();
+    }
+
+    void decodeRecords(int partition, ByteSlice records) {
+        ByteReader source = new ByteReader(records);
+        while (source.getRemaining() > 0) {
+            ByteReader keyAndValue = new ByteReader(source.readBytes(source.readInt()));
+            keyAndValue.readSlice();
+            decodeRow(partition, keyAndValue.readSlice());
+        }
+    }
+
+    @Override
+    public int loadBatch() {
+        int remaining = rowCount - CAPACITY * loadedBatchCount++;
+        if (remaining <= 0) {
+            rowCount = 0;
+            loadedBatchCount = 0;
+        }
+        return Math.clamp(remaining, 0, CAPACITY);
+    }
+
+    @Override
+    public Vector getColumn(int index) {
+        return batches.get(loadedBatchCount - 1)[index];
+    }
+
+    private void decodeRow(int partition, ByteSlice value) {
+        if (rowCount == batches.size() * CAPACITY) {
+            batches.add(types.stream().map(Vector::new).toArray(Vector[]::new));
+        }
+        Vector[] columns = batches.get(rowCount / CAPACITY);
+        int row = rowCount++ % CAPACITY;
+        for (int i = 0; row == 0 && i < columns.length; i++) {
+            columns[i].reset(CAPACITY);
+            columns[i].setDictionary(dictionaries.get(i));
+        }
+        String error = decoder.decodeRow(value.array(), value.offset(), value.length(), columns, row);
+        if (error != null) {
+            throw new IllegalArgumentException("The stream does not have the columns of a generated trade: " + error);
+        }
+        columns[columns.length - 1].getWords()[row] = Position.toSequence(partition, nextOffset++);
+    }
+}

@@ -1,0 +1,86 @@
+package io.bullpen.benchmark.graph;
+
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.KeyGroups;
+import io.bullpen.dataflow.graph.OperatorGraph;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.runtime.Step;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Runs the graphs of all tasks in turn on the calling thread, and adds up what they cost and produce. */
+final class GraphTasks {
+    private static final int CHAIN_LENGTH = 12;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final PlannedWorkload workload;
+    private final List<TaskGraph> graphs = new ArrayList<>();
+    private final List<DecodedRows> sources = new ArrayList<>();
+
+    GraphTasks(PlannedWorkload workload, int taskCount, long startNanos) {
+        this.workload = workload;
+        PhysicalPlan plan = workload.buildPlan(startNanos);
+        for (int task = 0; task < taskCount; task++) {
+            graphs.add(OperatorGraph.create(plan, workload.referenceRows(), task, taskCount));
+            sources.add(new DecodedRows(workload.stream()));
+        }
+    }
+
+    /** Moves the records of each partition to the task that reads it. */
+    void receiveRecords(ByteWriter[] partitions) {
+        for (int partition = 0; partition < partitions.length; partition++) {
+            int task = KeyGroups.getOwner(KeyGroups.getFirst(partition, partitions.length), graphs.size());
+            sources.get(task).decodeRecords(partition, partitions[partition].toSlice());
+            partitions[partition].setLength(0);
+        }
+    }
+
+    void runStep(Step step, GraphTotals totals) {
+        List<TaskGraph.StageOutput> outputs = List.of();
+        for (int stage = 0; stage < graphs.getFirst().getStageCount(); stage++) {
+            long startNanos = THREADS.getCurrentThreadCpuTime();
+            outputs = runStage(stage, step, outputs);
+            totals.addCpuTime("stage " + stage, THREADS.getCurrentThreadCpuTime() - startNanos);
+            outputs.forEach(totals::addOutput);
+        }
+    }
+
+    void writeCheckpoint(GraphTotals totals) {
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        long byteCount = 0;
+        for (TaskGraph graph : graphs) {
+            for (int stage = 0; stage < graph.getStageCount(); stage++) {
+                byteCount += graph.writeState(stage, CHAIN_LENGTH).length();
+            }
+        }
+        totals.addCpuTime("checkpoint", THREADS.getCurrentThreadCpuTime() - startNanos);
+        totals.addCheckpoint(byteCount);
+    }
+
+    void switchPlan(long timeNanos) {
+        PhysicalPlan plan = workload.buildPlan(timeNanos);
+        graphs.replaceAll(graph -> graph.switchPlan(plan, workload.referenceRows()));
+    }
+
+    long getRetainedBytes() {
+        return graphs.stream().mapToLong(TaskGraph::getRetainedBytes).sum();
+    }
+
+    private List<TaskGraph.StageOutput> runStage(int stage, Step step, List<TaskGraph.StageOutput> sent) {
+        return IntStream.range(0, graphs.size())
+                .mapToObj(task -> stage == 0
+                        ? graphs.get(task).runSourceStage(step, sources.get(task))
+                        : graphs.get(task)
+                                .runStage(
+                                        stage,
+                                        step,
+                                        sent.stream()
+                                                .map(sender -> sender.messages().get(task))
+                                                .toList()))
+                .toList();
+    }
+}

@@ -1,0 +1,61 @@
+package io.bullpen.benchmark.graph;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Hashing;
+import io.bullpen.dataflow.graph.TaskGraph;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What the graphs of all tasks cost and produced in some steps. */
+final class GraphTotals {
+    private final SortedMap<String, LongSummaryStatistics> cpuNanosByPart = new TreeMap<>();
+    private final LongSummaryStatistics checkpointBytes = new LongSummaryStatistics();
+    private long exchangeBytes;
+    private long resultCount;
+    private long checksum;
+
+    void addCpuTime(String part, long nanos) {
+        cpuNanosByPart.computeIfAbsent(part, _ -> new LongSummaryStatistics()).accept(nanos);
+    }
+
+    void addCheckpoint(long byteCount) {
+        checkpointBytes.accept(byteCount);
+    }
+
+    /** The checksum is a sum over the records, so it does not depend on their order. */
+    void addOutput(TaskGraph.StageOutput output) {
+        exchangeBytes += output.messages().stream().mapToLong(ByteSlice::length).sum();
+        for (TaskGraph.OutputChunk chunk : output.chunks()) {
+            resultCount += chunk.rowCount();
+            ByteReader records = new ByteReader(chunk.records());
+            while (records.getRemaining() > 0) {
+                ByteSlice body = records.readBytes(records.readInt());
+                checksum += Hashing.mixWord(
+                        chunk.queryId() + Hashing.hashBytes(body.array(), body.offset(), body.length()));
+            }
+        }
+    }
+
+    void printReport(PrintWriter out, double eventCount) {
+        cpuNanosByPart.forEach((part, nanos) -> out.printf(
+                Locale.ROOT,
+                "%-11s %6.1f ns per event, longest step %.0f ms%n",
+                part,
+                nanos.getSum() / eventCount,
+                nanos.getMax() / 1e6));
+        long totalNanos = cpuNanosByPart.values().stream()
+                .mapToLong(LongSummaryStatistics::getSum)
+                .sum();
+        out.printf(Locale.ROOT, "%-11s %6.1f ns per event%n", "total", totalNanos / eventCount);
+        out.printf(
+                Locale.ROOT,
+                "%.1f MB per checkpoint, %.1f exchanged bytes per event%n",
+                checkpointBytes.getAverage() / 1e6,
+                exchangeBytes / eventCount);
+        out.printf(Locale.ROOT, "%.3f results per event, checksum %016x%n", resultCount / eventCount, checksum);
+    }
+}

@@ -1,0 +1,102 @@
+package io.bullpen.benchmark.graph;
+
+import io.bullpen.benchmark.Workload;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import io.bullpen.planner.Planner;
+import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The queries and reference rows of a workload, as the catalog would record them. */
+record PlannedWorkload(StreamTable stream, List<StandingQuery> queries, Map<String, ReferenceRows> referenceRows) {
+
+    /** Plans {@code workload}. {@code startNanosById} returns the start of the query at an index. */
+    static PlannedWorkload planQueries(Workload workload, DataFormat format, IntToLongFunction startNanosById)
+            throws IOException {
+        List<Table> tables = workload.tableStatements().stream()
+                .map(text -> parseStatement(text, Statement.CreateTable.class).table())
+                .toList();
+        Map<String, ReferenceRows> referenceRows = new TreeMap<>();
+        for (Table table : tables) {
+            if (table instanceof ReferenceTable reference) {
+                referenceRows.put(
+                        table.name(),
+                        readRows(
+                                reference,
+                                Objects.requireNonNull(workload.referenceFiles().get(table.name()))));
+            }
+        }
+        List<StandingQuery> queries = new ArrayList<>();
+        for (String text : workload.queryStatements()) {
+            Statement.CreateQuery create = parseStatement(text, Statement.CreateQuery.class);
+            LogicalPlan plan = QueryTranslator.translateQuery(create.query(), tables);
+            Strategy strategy = Planner.chooseStrategy(plan, create.options().strategy(), queries);
+            int id = queries.size();
+            queries.add(new StandingQuery(
+                    id,
+                    create.name(),
+                    plan,
+                    startNanosById.applyAsLong(id),
+                    strategy,
+                    format,
+                    Planner.choosePartitionCount(plan)));
+        }
+        return new PlannedWorkload(workload.stream(), queries, referenceRows);
+    }
+
+    PhysicalPlan buildPlan(long timeNanos) {
+        return Planner.buildPlan(
+                stream,
+                queries.stream()
+                        .filter(query -> query.startNanos() <= timeNanos)
+                        .toList());
+    }
+
+    boolean hasQueryStartingAt(long timeNanos) {
+        return queries.stream().anyMatch(query -> query.startNanos() == timeNanos);
+    }
+
+    private static <T extends Statement> T parseStatement(String text, Class<T> type) {
+        return type.cast(
+                StatementParser.parseStatement(SqlScript.splitStatements(text).getFirst()));
+    }
+
+    private static ReferenceRows readRows(ReferenceTable table, Path csvFile) throws IOException {
+        Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>();
+        try (CSVParser parser = CSVParser.parse(csvFile, StandardCharsets.UTF_8, CSVFormat.DEFAULT)) {
+            for (CSVRecord record : parser.stream().skip(1).toList()) {
+                List<Object> values = IntStream.range(0, table.columns().size())
+                        .mapToObj(i -> ValueText.parseValue(
+                                record.get(i), table.columns().get(i).type()))
+                        .toList();
+                rows.put(table.primaryKeyIndexes().stream().map(values::get).toList(), new ArrayList<>(values));
+            }
+        }
+        return new ReferenceRows(rows);
+    }
+}
