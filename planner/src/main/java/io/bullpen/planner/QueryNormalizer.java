@@ -154,6 +154,8 @@ final class QueryNormalizer {
                 new GroupKeys(aggregate.keys()).listExpressions(),
                 listArguments(calls),
                 needsOrder ? eventTieBreakers : null);
+        // A join that an argument reads must precede the panes, and any other join may follow them.
+        distinguishInput(input.pipeline().findJoinsReadBy(listArguments(calls)));
         inputName = Digest.createName("window", inputName, aggregate.window());
         GroupKeys keys = GroupKeys.of(input.keys(), scope);
         bindGroupKeys(aggregate.keys(), keys);
@@ -177,8 +179,7 @@ final class QueryNormalizer {
         pipeline = pipeline.substituteExpressions(columns);
         resultKeys = Expressions.substituteAll(resultKeys, columns);
         provided = provided.deriveAfterAggregation(keys);
-        eventTieBreakers =
-                resultKeys.stream().map(key -> new SortKey(key, false, true)).toList();
+        eventTieBreakers = sortAscending(resultKeys.stream());
         bindings = new ColumnBindings();
         for (int i = 0; i < logicalKeys.size(); i++) {
             bindings.bindColumn(logicalKeys.get(i).name(), resultKeys.get(i));
@@ -196,6 +197,7 @@ final class QueryNormalizer {
         inputName = Digest.createName("rank", inputName, order);
         ColumnReference rank = bindColumn(topN.rank(), "row_number");
         segments.add(new Segment.Rank(input, rank));
+        eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(rank)));
         addComparison(ScalarFunction.LESS_OR_EQUAL, rank, Literal.of(topN.limit(), SqlType.BIGINT));
     }
 
@@ -230,10 +232,19 @@ final class QueryNormalizer {
         String rowsName = Digest.createName("rows", inputName, split.before().listOperators());
         Routing placement = choosePlacement(keys, rowsName);
         inputName = Digest.createName("input", rowsName, keys, placement);
+        // GROUP BY a, b and GROUP BY b, a share their window results, but give them different event orders.
+        distinguishInput(tieBreakers == null ? List.of() : tieBreakers);
         pipeline = split.after();
         provided = new StreamProperties(placement, null);
         return new Segment.Input(
                 split.before(), keys, placement, tieBreakers == null ? null : new MergeOrder(keys, tieBreakers));
+    }
+
+    /** Prevents queries with different {@code properties} from sharing the next keyed operator. */
+    private void distinguishInput(List<?> properties) {
+        if (!properties.isEmpty()) {
+            inputName = Digest.createName("input", inputName, properties);
+        }
     }
 
     /** If equalities fix every key, the query selects one key of a shareable operator, so the keys stay. */
@@ -266,6 +277,10 @@ final class QueryNormalizer {
             case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE, LAG -> {}
         }
         return named;
+    }
+
+    private static List<SortKey> sortAscending(Stream<Expression> keys) {
+        return keys.map(key -> new SortKey(key, false, true)).toList();
     }
 
     private static boolean dependsOnOrder(AggregateCall call) {

@@ -85,6 +85,10 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
                         .noneMatch(operator -> operator instanceof LookupJoin join && readsJoin(expressions, join));
     }
 
+    List<LookupJoin> findJoinsReadBy(List<Expression> expressions) {
+        return joins.stream().filter(join -> readsJoin(expressions, join)).toList();
+    }
+
     /** Returns the expressions that an equality fixes to a literal in every output row. */
     Map<Expression, Expression> findConstants() {
         Map<Expression, Expression> constants = new HashMap<>();

@@ -27,6 +27,10 @@ final class SharedPane {
                 input.getProvided().deriveAfterAggregation(keys));
     }
 
+    boolean isCombining() {
+        return finerPane != null;
+    }
+
     PlanNode getNode() {
         return node;
     }

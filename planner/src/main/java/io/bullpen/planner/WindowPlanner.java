@@ -89,11 +89,16 @@ final class WindowPlanner {
     }
 
     private Optional<PaneMatch> findClosestPane(PlanNode source, Segment.Aggregate segment) {
+        // A combining pane passes its calls on to a finer pane, which may precede the joins.
+        boolean argumentsReadJoin = !segment.input()
+                .pipeline()
+                .findJoinsReadBy(QueryNormalizer.listArguments(segment.calls()))
+                .isEmpty();
         List<PaneMatch> matches = new ArrayList<>();
         reusablePanes.forEach((keys, panes) -> {
             RowPipeline.Split split = splitPipeline(segment, keys);
             SharedPane pane = panes.get(new Rows(source.getId(), split.before()));
-            if (pane != null) {
+            if (pane != null && !(argumentsReadJoin && pane.isCombining())) {
                 matches.add(new PaneMatch(pane, keys, split.after()));
             }
         });

@@ -183,7 +183,7 @@ final class GraphBuilder {
                 ? predecessor
                 : new StatefulNode(node, input, downstream, predecessor);
         statefulNodes.put(node.id(), stateful);
-        stages.getStage(input.getStageIndex()).getStatefulNodes().add(stateful);
+        stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
         return stateful.getOperator();
     }
 

@@ -43,7 +43,7 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public ByteSlice writeState(int stage, int chainLength) {
-        return StateFiles.writeSection(parts.stages().get(stage).getStatefulNodes(), chainLength);
+        return parts.stages().get(stage).writeState(chainLength);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ final class Stage {
     private final List<Operator> operators = new ArrayList<>();
     private final List<Consumer<Step>> finishActions = new ArrayList<>();
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
+    private final StepBuffer stateBuffer = new StepBuffer();
     private final ExchangeGroup exchanges;
 
     Stage(int taskCount) {
@@ -28,8 +30,13 @@ final class Stage {
         finishActions.add(_ -> action.run());
     }
 
-    List<StatefulNode> getStatefulNodes() {
-        return statefulNodes;
+    void addStatefulNode(StatefulNode node) {
+        statefulNodes.add(node);
+    }
+
+    ByteSlice writeState(int chainLength) {
+        StateFiles.writeSection(stateBuffer.getWriter(), statefulNodes, chainLength);
+        return stateBuffer.takeBytes();
     }
 
     /** Returns the exchanges that end this stage and begin the next. */

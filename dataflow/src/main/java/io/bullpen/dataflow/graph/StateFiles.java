@@ -27,8 +27,7 @@ final class StateFiles {
 
     private StateFiles() {}
 
-    static ByteSlice writeSection(List<StatefulNode> nodes, int chainLength) {
-        ByteWriter section = new ByteWriter();
+    static void writeSection(ByteWriter section, List<StatefulNode> nodes, int chainLength) {
         section.writeVarint(VERSION);
         section.writeVarint(nodes.size());
         // A node's phase is its rank by size, which keeps the largest snapshots apart.
@@ -43,7 +42,6 @@ final class StateFiles {
             section.writeByte(snapshot ? SNAPSHOT : DELTA);
             SizedBlocks.writeBlock(section, snapshot ? operator::writeSnapshot : operator::writeDelta);
         }
-        return section.toSlice();
     }
 
     /** Returns the latest snapshot and the later deltas of each node in the last of {@code files}, by node ID. */

@@ -1,13 +1,8 @@
 package io.bullpen.runtime.expression;
 
-import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
-import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
 
-import java.lang.classfile.ClassFile;
+import io.bullpen.runtime.GeneratedClasses;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
@@ -16,7 +11,6 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Generates one hidden class per {@link Shape}. For {@code quantity * 2 < 100}, its method is equivalent to:
@@ -31,16 +25,12 @@ import java.util.concurrent.ConcurrentHashMap;
  * }
  */
 final class LoopGenerator {
-    /** At this size the cache is emptied. A class is unloaded once no plan uses it. */
-    private static final int MAX_CACHED_LOOPS = 4096;
+    private static final GeneratedClasses<Shape, WordLoop> LOOPS = new GeneratedClasses<>(
+            MethodHandles.lookup(), WordLoop.class, (code, shape) -> new LoopGenerator(code).emitLoop(shape));
 
-    private static final Map<Shape, WordLoop> LOOPS = new ConcurrentHashMap<>();
-
-    private static final ClassDesc GENERATED_CLASS = ClassDesc.of(WordLoop.class.getPackageName(), "GeneratedLoop");
     private static final ClassDesc FUNCTIONS_CLASS = ClassDesc.of(WordFunctions.class.getName());
     private static final MethodTypeDesc FUNCTION_TYPE = MethodTypeDesc.of(CD_long, CD_long, CD_long);
-    private static final MethodTypeDesc LOOP_TYPE =
-            MethodTypeDesc.of(CD_void, CD_long.arrayType(2), CD_long.arrayType(), CD_long.arrayType(), CD_int);
+
     private static final int INPUTS_SLOT = 1;
     private static final int PARAMETERS_SLOT = 2;
     private static final int RESULTS_SLOT = 3;
@@ -57,30 +47,7 @@ final class LoopGenerator {
 
     /** Returns the loop of {@code shape}, which all queries and tasks of the process share. */
     static WordLoop getLoop(Shape shape) {
-        if (LOOPS.size() >= MAX_CACHED_LOOPS) {
-            LOOPS.clear();
-        }
-        return LOOPS.computeIfAbsent(shape, LoopGenerator::defineLoop);
-    }
-
-    private static WordLoop defineLoop(Shape shape) {
-        byte[] classFile = ClassFile.of().build(GENERATED_CLASS, builder -> {
-            builder.withInterfaceSymbols(ClassDesc.of(WordLoop.class.getName()));
-            builder.withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, LoopGenerator::emitConstructor);
-            builder.withMethodBody(
-                    "computeRows", LOOP_TYPE, ClassFile.ACC_PUBLIC, code -> new LoopGenerator(code).emitLoop(shape));
-        });
-        try {
-            Class<?> loopClass =
-                    MethodHandles.lookup().defineHiddenClass(classFile, true).lookupClass();
-            return loopClass.asSubclass(WordLoop.class).getConstructor().newInstance();
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot load the generated loop of " + shape, e);
-        }
-    }
-
-    private static void emitConstructor(CodeBuilder code) {
-        code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_();
+        return LOOPS.getInstance(shape);
     }
 
     private void emitLoop(Shape shape) {

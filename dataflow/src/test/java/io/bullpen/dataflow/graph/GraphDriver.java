@@ -1,0 +1,158 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Position;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.runtime.Step;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. */
+final class GraphDriver {
+    private final StreamTable table;
+    private final Scenario scenario;
+    private final Random random;
+    private final int chainLength;
+    private final CollectedOutput output = new CollectedOutput();
+    private List<DrivenTask> tasks = List.of();
+
+    private final class DrivenTask {
+        private final BoxedSource source = new BoxedSource(table, random);
+        private final List<ByteSlice> stateFiles = new ArrayList<>();
+        private TaskGraph graph;
+    }
+
+    GraphDriver(StreamTable table, Scenario scenario, Random random) {
+        this.table = table;
+        this.scenario = scenario;
+        this.random = random;
+        chainLength = random.nextInt(1, 5);
+    }
+
+    CollectedOutput runScenario() {
+        Deque<EventRow> unreleasedRows = new ArrayDeque<>(scenario.getRows());
+        List<Step> pendingSteps = new ArrayList<>();
+        Position start = Position.BEGINNING;
+        startTasks(start.timeNanos());
+        for (Position end : drawStepEnds()) {
+            long endNanos = end.timeNanos();
+            boolean planChange = end.equals(Position.atTime(endNanos))
+                    && scenario.getChangeTimes().contains(endNanos);
+            boolean checkpoint = random.nextInt(3) == 0;
+            pendingSteps.add(new Step(start, end, planChange || checkpoint));
+            if (planChange || checkpoint) {
+                runSteps(pendingSteps, unreleasedRows);
+                pendingSteps.clear();
+            }
+            if (checkpoint) {
+                tasks.forEach(this::writeStateFile);
+            }
+            if (checkpoint && random.nextInt(4) == 0) {
+                startTasks(endNanos);
+            } else if (planChange) {
+                PhysicalPlan plan = scenario.buildPlan(endNanos);
+                tasks.forEach(
+                        task -> task.graph = task.graph.switchPlan(plan, scenario.computeReferenceRows(endNanos)));
+            }
+            start = end;
+        }
+        runSteps(pendingSteps, unreleasedRows);
+        return output;
+    }
+
+    private SortedSet<Position> drawStepEnds() {
+        SortedSet<Position> ends = new TreeSet<>(List.of(Position.atTime(scenario.getEndNanos())));
+        scenario.getChangeTimes().forEach(timeNanos -> ends.add(Position.atTime(timeNanos)));
+        List<EventRow> rows = scenario.getRows();
+        for (int count = random.nextInt(4) == 0 ? 1 : random.nextInt(60); count > 0; count--) {
+            ends.add(
+                    random.nextBoolean() || scenario.hasRangeFrame()
+                            ? Position.atTime(scenario.drawTime())
+                            : BoxedSource.getPosition(rows.get(random.nextInt(rows.size()))));
+        }
+        return ends;
+    }
+
+    /** Replaces the tasks by a random number of new ones, which restore the last checkpoint. */
+    private void startTasks(long timeNanos) {
+        PhysicalPlan plan = scenario.buildPlan(timeNanos);
+        List<DrivenTask> started = Stream.generate(DrivenTask::new)
+                .limit(random.nextInt(1, random.nextBoolean() ? 4 : 9))
+                .toList();
+        for (int index = 0; index < started.size(); index++) {
+            TaskGraph graph =
+                    OperatorGraph.create(plan, scenario.computeReferenceRows(timeNanos), index, started.size());
+            tasks.forEach(earlier -> graph.restoreState(earlier.stateFiles));
+            started.get(index).graph = graph;
+        }
+        tasks = started;
+    }
+
+    /** Runs each stage for all of {@code steps} before the next stage, so that senders are ahead of receivers. */
+    private void runSteps(List<Step> steps, Deque<EventRow> unreleasedRows) {
+        Map<Step, List<TaskGraph.StageOutput>> outputsByStep = new HashMap<>();
+        for (int stage = 0; stage < tasks.getFirst().graph.getStageCount(); stage++) {
+            for (Step step : steps) {
+                List<TaskGraph.StageOutput> outputs = stage == 0
+                        ? runSourceStage(step, unreleasedRows)
+                        : runStage(stage, step, outputsByStep.get(step));
+                outputs.forEach(stageOutput -> stageOutput.chunks().forEach(output::addChunk));
+                outputsByStep.put(step, outputs);
+            }
+        }
+    }
+
+    private List<TaskGraph.StageOutput> runSourceStage(Step step, Deque<EventRow> unreleasedRows) {
+        List<EventRow> released = new ArrayList<>();
+        while (!unreleasedRows.isEmpty() && step.end().isAbove(BoxedSource.getPosition(unreleasedRows.getFirst()))) {
+            released.add(unreleasedRows.removeFirst());
+        }
+        Collections.shuffle(released, random);
+        for (EventRow row : released) {
+            int keyGroup = KeyGroups.getFirst(row.partition(), Workload.PARTITION_COUNT);
+            tasks.get(KeyGroups.getOwner(keyGroup, tasks.size())).source.addRow(row);
+        }
+        return tasks.stream()
+                .map(task -> task.graph.runSourceStage(step, task.source))
+                .toList();
+    }
+
+    private List<TaskGraph.StageOutput> runStage(int stage, Step step, List<TaskGraph.StageOutput> sent) {
+        return IntStream.range(0, tasks.size())
+                .mapToObj(index -> tasks.get(index)
+                        .graph
+                        .runStage(
+                                stage,
+                                step,
+                                sent.stream()
+                                        .map(sender -> sender.messages().get(index))
+                                        .toList()))
+                .toList();
+    }
+
+    private void writeStateFile(DrivenTask task) {
+        ByteWriter file = new ByteWriter();
+        for (int stage = 0; stage < task.graph.getStageCount(); stage++) {
+            ByteSlice section = task.graph.writeState(stage, chainLength);
+            file.writeBytes(section.array(), section.offset(), section.length());
+        }
+        task.stateFiles.add(file.toSlice());
+        if (task.stateFiles.size() > chainLength) {
+            task.stateFiles.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.Hashing;
+import io.bullpen.plan.physical.StandingQuery;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The output of planned and executed SQL equals that of the reference executor, whatever the steps, task counts,
+ * strategies, restores and plan changes. {@code -DfirstSeed=N} and {@code -DseedCount=N} select other seeds.
+ */
+class ReferenceEquivalenceTest {
+    static IntStream listSeeds() {
+        int firstSeed = Integer.getInteger("firstSeed", 0);
+        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 5));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void runsTheBasicWorkloadInStepsOfSeveralBatches(int seed) throws IOException {
+        checkTradeQueries(TradeWorkloads.DIRECTORY.resolve("basic.sql"), seed, 20_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void runsTheWorkloadsOf300Queries(int seed) throws IOException {
+        checkTradeQueries(
+                TradeWorkloads.DIRECTORY.resolve(seed % 4 == 1 ? "firehose.sql" : "standard.sql"), seed, 1000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void runsQueriesThatShareOperatorsAndRemoveRows(int seed) throws IOException {
+        checkTradeQueries(Path.of("src/test/resources/shared-operators.sql"), seed, seed % 5 == 4 ? 6000 : 1000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void runsRandomQueriesOverRandomSchemas(int seed) {
+        Workload workload = Workload.generateRandom(seed, 40, 400);
+        checkWorkload(seed % 3 == 2 ? workload.withPartitioning(0) : workload, new Random(Hashing.mixWord(seed)));
+    }
+
+    private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {
+        Random random = new Random(Hashing.mixWord(seed));
+        Workload workload = new TradeWorkloads(random).createWorkload(queryFile, rowCount);
+        checkWorkload(seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload, random);
+    }
+
+    private static void checkWorkload(Workload workload, Random random) {
+        Scenario scenario = new Scenario(workload, random);
+
+        CollectedOutput output = new GraphDriver(workload.stream(), scenario, random).runScenario();
+
+        for (Scenario.Lifetime lifetime : scenario.getLifetimes()) {
+            StandingQuery query = lifetime.query();
+            String label = "%s with strategy %s from %d to %d: %.2000s"
+                    .formatted(
+                            query.name(),
+                            query.strategy(),
+                            query.startNanos(),
+                            lifetime.endNanos(),
+                            workload.queriesByName().get(query.name()).text());
+            output.assertEqualTo(label, query, scenario.executeReference(lifetime));
+        }
+    }
+}

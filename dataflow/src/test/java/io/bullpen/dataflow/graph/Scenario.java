@@ -1,0 +1,170 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.Planner;
+import io.bullpen.reference.ReferenceExecutor;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Random stored input for a workload: source positions, reference table versions, and the lifetimes of queries. */
+final class Scenario {
+    private static final long SECOND_NANOS = 1_000_000_000;
+
+    private final Workload workload;
+    private final Random random;
+    private final List<EventRow> rows;
+    private final List<Lifetime> lifetimes = new ArrayList<>();
+    private final NavigableSet<Long> changeTimes = new TreeSet<>();
+    private final ReferenceEntry reference;
+
+    /** A query that runs from its start until {@code endNanos}. */
+    record Lifetime(StandingQuery query, long endNanos) {}
+
+    Scenario(Workload workload, Random random) {
+        this.workload = workload;
+        this.random = random;
+        rows = IntStream.range(0, workload.rows().size())
+                .mapToObj(this::assignPartition)
+                .sorted(EventRow.EVENT_ORDER)
+                .toList();
+        LongStream.generate(this::drawTime).limit(random.nextInt(6)).forEach(changeTimes::add);
+        Stream<Long> reloadTimes = changeTimes.stream().filter(_ -> random.nextBoolean());
+        reference = new ReferenceEntry(
+                workload.reference(),
+                Stream.concat(Stream.of(Long.MIN_VALUE), reloadTimes)
+                        .map(this::drawReload)
+                        .toList());
+        workload.queriesByName().forEach(this::drawLifetimes);
+    }
+
+    /** Returns the source rows in event order. */
+    List<EventRow> getRows() {
+        return rows;
+    }
+
+    List<Lifetime> getLifetimes() {
+        return lifetimes;
+    }
+
+    /** Returns the times at which the queries or the reference table change. */
+    NavigableSet<Long> getChangeTimes() {
+        return changeTimes;
+    }
+
+    long getEndNanos() {
+        return rows.getLast().timeNanos() + 20 * SECOND_NANOS;
+    }
+
+    /** Returns the time of a row, a whole second, or any time. */
+    long drawTime() {
+        long rowNanos = rows.get(random.nextInt(rows.size())).timeNanos();
+        return switch (random.nextInt(3)) {
+            case 0 -> rowNanos;
+            case 1 -> rowNanos - Math.floorMod(rowNanos, SECOND_NANOS);
+            default -> rowNanos + random.nextLong(SECOND_NANOS);
+        };
+    }
+
+    PhysicalPlan buildPlan(long timeNanos) {
+        return Planner.buildPlan(
+                workload.stream(),
+                lifetimes.stream()
+                        .filter(lifetime ->
+                                lifetime.query().startNanos() <= timeNanos && timeNanos < lifetime.endNanos())
+                        .map(Lifetime::query)
+                        .toList());
+    }
+
+    /** Returns true if a query has a RANGE frame, for which no step may end among rows with equal times. */
+    boolean hasRangeFrame() {
+        return lifetimes.stream()
+                .flatMap(lifetime -> lifetime.query().plan().listNodes().stream())
+                .anyMatch(node -> node instanceof LogicalNode.Over over
+                        && over.calls().stream().anyMatch(call -> call.frame().unit() == Frame.Unit.RANGE));
+    }
+
+    Map<String, ReferenceRows> computeReferenceRows(long timeNanos) {
+        return Map.of(reference.table().name(), reference.computeRows(timeNanos));
+    }
+
+    ReferenceExecutor.Result executeReference(Lifetime lifetime) {
+        return ReferenceExecutor.of(lifetime.query().plan())
+                .withReference(reference)
+                .withStart(lifetime.query().startNanos())
+                .withWatermark(lifetime.endNanos())
+                .executeRows(rows);
+    }
+
+    private EventRow assignPartition(int offset) {
+        List<Object> values = workload.rows().get(offset);
+        StreamTable stream = workload.stream();
+        int partition = random.nextInt(Workload.PARTITION_COUNT);
+        if (stream.partitioning() != null) {
+            int keyIndex = stream.partitioning().columnIndex();
+            partition = stream.partitioning()
+                    .computePartition(
+                            Vector.of(stream.columns().get(keyIndex).type(), List.of(values.get(keyIndex))), 0);
+        }
+        return EventRow.ofSource((Long) values.get(stream.timeColumnIndex()), partition, offset, values.toArray());
+    }
+
+    private ReferenceEntry.Change drawReload(long timeNanos) {
+        List<List<String>> texts = workload.referenceVersions().get().stream()
+                .map(row ->
+                        row.stream().map(value -> Objects.toString(value, null)).toList())
+                .toList();
+        return new ReferenceEntry.Change(timeNanos, true, List.of(), texts);
+    }
+
+    /** A query may start late, and may be dropped and created again, at once or later. */
+    private void drawLifetimes(String name, SqlText text) {
+        LogicalPlan plan = QueryTranslator.translateQuery(text, List.of(workload.stream(), workload.reference()));
+        long startNanos = random.nextInt(3) == 0 ? drawChangeAfter(Long.MIN_VALUE) : Long.MIN_VALUE;
+        while (startNanos < getEndNanos()) {
+            long endNanos = random.nextInt(3) == 0 ? drawChangeAfter(startNanos) : getEndNanos();
+            DataFormat format = random.nextBoolean() ? DataFormat.JSON : DataFormat.AVRO;
+            int partitionCount = random.nextInt(3) == 0 ? 4 : 1;
+            lifetimes.add(new Lifetime(
+                    new StandingQuery(
+                            lifetimes.size(), name, plan, startNanos, drawStrategy(plan), format, partitionCount),
+                    endNanos));
+            // A copy may also start while the original runs, and then shares its operators.
+            startNanos = random.nextInt(3) == 0 ? drawChangeAfter(startNanos) : endNanos;
+        }
+    }
+
+    private long drawChangeAfter(long timeNanos) {
+        List<Long> laterTimes = List.copyOf(changeTimes.tailSet(timeNanos, false));
+        return laterTimes.isEmpty() ? getEndNanos() : laterTimes.get(random.nextInt(laterTimes.size()));
+    }
+
+    private Strategy drawStrategy(LogicalPlan plan) {
+        try {
+            return Planner.chooseStrategy(plan, Strategy.values()[random.nextInt(Strategy.values().length)], List.of());
+        } catch (QueryException _) {
+            return Planner.chooseStrategy(plan, null, List.of());
+        }
+    }
+}

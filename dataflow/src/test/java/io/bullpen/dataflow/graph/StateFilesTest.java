@@ -1,0 +1,67 @@
+package io.bullpen.dataflow.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.planner.Planner;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlText;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StateFilesTest {
+    private static final int CHAIN_LENGTH = 3;
+
+    private TaskGraph graph;
+
+    @BeforeEach
+    void createGraph() throws IOException {
+        Workload workload =
+                new TradeWorkloads(new Random(1)).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 0);
+        List<StandingQuery> queries = new ArrayList<>();
+        for (int seconds = 1; seconds <= 2 * CHAIN_LENGTH; seconds++) {
+            String sql = workload.queriesByName().get("bars_000").text().replace("'1'", "'" + seconds + "'");
+            LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of(sql), List.of(workload.stream()));
+            queries.add(new StandingQuery(seconds, "bars", plan, Long.MIN_VALUE, Strategy.KEY, DataFormat.JSON, 1));
+        }
+        graph = OperatorGraph.create(Planner.buildPlan(workload.stream(), queries), Map.of(), 0, 1);
+    }
+
+    @Test
+    void spreadsSnapshotsEvenlyAfterTheFirstCheckpoint() {
+        List<ByteSlice> files = new ArrayList<>();
+        List<Long> snapshotCounts = new ArrayList<>();
+        for (int checkpoint = 0; checkpoint < 7; checkpoint++) {
+            files.add(graph.writeState(1, CHAIN_LENGTH));
+            var chains = StateFiles.readChains(files.subList(Math.max(0, files.size() - CHAIN_LENGTH), files.size()));
+            snapshotCounts.add(
+                    chains.values().stream().filter(chain -> chain.size() == 1).count());
+        }
+        assertThat(snapshotCounts).containsExactly(6L, 2L, 2L, 2L, 2L, 2L, 2L);
+    }
+
+    @Test
+    void rejectsDeltasWithoutASnapshot() {
+        graph.writeState(1, CHAIN_LENGTH);
+        List<ByteSlice> files = List.of(graph.writeState(1, CHAIN_LENGTH));
+        assertThatThrownBy(() -> graph.restoreState(files)).hasMessageContaining("has no snapshot");
+    }
+
+    @Test
+    void rejectsAnUnknownVersion() {
+        ByteSlice file = graph.writeState(1, CHAIN_LENGTH);
+        ByteWriter.putVarint(file.array(), file.offset(), 9);
+        assertThatThrownBy(() -> graph.restoreState(List.of(file))).hasMessageContaining("version 9");
+    }
+}
