@@ -25,6 +25,14 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         if (node.role() == Role.BROKER) {
             options.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
         }
+        if (node.role() == Role.WORKER) {
+            // State is in large primitive arrays, so even a full collection is short, and none runs concurrently.
+            options.add("-XX:+UseParallelGC");
+        }
+        if (node.role() == Role.WORKER && topology.pinWorkers()) {
+            // A worker with cores of its own gets its memory at the start too, so that no step waits for page faults.
+            options.addAll(List.of("-Xms" + chooseHeapSize(), "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
+        }
         String extra = System.getenv().getOrDefault("BULLPEN_" + node.role() + "_JAVA_OPTIONS", "");
         Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(options::add);
         return options;

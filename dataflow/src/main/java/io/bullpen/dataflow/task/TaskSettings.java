@@ -32,7 +32,7 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
-                12,
+                6,
                 32,
                 spillDirectory);
     }
