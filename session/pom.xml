@@ -27,5 +27,10 @@
       <artifactId>bullpen-simulation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-reference</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

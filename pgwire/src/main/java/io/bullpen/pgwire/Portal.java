@@ -36,6 +36,7 @@ final class Portal implements AutoCloseable {
             channel.getCancellation()
                     .runCancellable(() -> channel.write(transferResult(channel, rowLimit, deallocator)));
         } catch (QueryException e) {
+            close();
             throw errorMapper.apply(e);
         }
     }

@@ -52,6 +52,7 @@ final class QueryProtocol implements AutoCloseable {
     @Override
     public void close() {
         closePortals();
+        session.close();
     }
 
     private void handleMessage(FrontendMessage message) {
@@ -133,7 +134,11 @@ final class QueryProtocol implements AutoCloseable {
             format = new RowFormat(statement.describeColumns(), FormatCodes.TEXT);
             channel.write(BackendMessage.ofParameterDescription(statement.getParameterTypes()));
         } else {
-            format = findObject(portals, PORTAL, message.readString()).getFormat();
+            // In PostgreSQL a declared cursor is a portal, and psycopg describes it as one.
+            String name = message.readString();
+            format = session.findCursorColumns(name)
+                    .map(columns -> new RowFormat(columns, FormatCodes.TEXT))
+                    .orElseGet(() -> findObject(portals, PORTAL, name).getFormat());
         }
         channel.write(format.columns().isEmpty() ? BackendMessage.NO_DATA : BackendMessage.ofRowDescription(format));
     }

@@ -82,6 +82,16 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
             }
 
             @Override
+            public Optional<List<Column>> findCursorColumns(String name) {
+                return session.findCursorColumns(name);
+            }
+
+            @Override
+            public void close() {
+                session.close();
+            }
+
+            @Override
             public boolean isInTransactionBlock() {
                 return session.isInTransactionBlock();
             }

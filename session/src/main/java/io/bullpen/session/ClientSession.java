@@ -1,6 +1,7 @@
 package io.bullpen.session;
 
 import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.sql.SqlScript;
@@ -8,6 +9,7 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Dispatches the statements of one client. A transaction block exists only because drivers send one implicitly. */
@@ -17,6 +19,7 @@ final class ClientSession implements SqlSession {
     private final ReadCommands reads;
     private final WriteCommands writes;
     private final Consumer<String> notices;
+    private final SessionCursors cursors = new SessionCursors();
     private boolean inTransactionBlock;
     private long changeCountAtBegin;
 
@@ -51,6 +54,16 @@ final class ClientSession implements SqlSession {
         return settings.getReportedSettings();
     }
 
+    @Override
+    public Optional<List<Column>> findCursorColumns(String name) {
+        return cursors.findColumns(name);
+    }
+
+    @Override
+    public void close() {
+        cursors.closeCursor(null);
+    }
+
     private Execution prepareExecution(Statement statement) {
         if (!control.isLeader()) {
             throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "this coordinator no longer leads; connect again");
@@ -74,14 +87,14 @@ final class ClientSession implements SqlSession {
             case Statement.SetParameter set ->
                 prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set.name(), set.value()));
             case Statement.Begin _ -> prepareLocal("BEGIN", this::beginBlock);
-            case Statement.Commit _ -> prepareLocal("COMMIT", () -> inTransactionBlock = false);
+            case Statement.Commit _ -> prepareLocal("COMMIT", this::endBlock);
             case Statement.Rollback _ -> prepareLocal("ROLLBACK", this::rollBackBlock);
             case Statement.Deallocate deallocate ->
                 Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
-            case Statement.Subscribe _ ->
-                throw createUnsupportedError("SUBSCRIBE", "consume the topic that SHOW QUERIES lists");
-            case Statement.DeclareCursor _, Statement.Fetch _, Statement.CloseCursor _ ->
-                throw createUnsupportedError("a SQL cursor", "set the driver's fetch size");
+            case Statement.Subscribe subscribe -> reads.prepareSubscribe(subscribe);
+            case Statement.DeclareCursor declare -> cursors.prepareDeclare(declare, prepareExecution(declare.source()));
+            case Statement.Fetch fetch -> cursors.prepareFetch(fetch);
+            case Statement.CloseCursor close -> prepareLocal("CLOSE CURSOR", () -> cursors.closeCursor(close.name()));
             case Statement.Analyze _ -> throw createUnsupportedError("ANALYZE", "the planner uses no statistics");
             case Statement.ResumeQuery _ -> throw createUnsupportedError("RESUME", "queries are never suspended");
             case Statement.CreateUser _, Statement.AlterUser _ -> throw createNoUsersError();
@@ -107,6 +120,11 @@ final class ClientSession implements SqlSession {
         if (inTransactionBlock && writes.getChangeCount() > changeCountAtBegin) {
             notices.accept("ROLLBACK undoes nothing: each statement took effect when it ran");
         }
+        endBlock();
+    }
+
+    private void endBlock() {
+        cursors.endTransaction();
         inTransactionBlock = false;
     }
 

@@ -4,8 +4,8 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.session.rows.LocalSelect;
 import io.bullpen.session.status.ObjectDescription;
+import io.bullpen.session.status.PsqlCatalog;
 import io.bullpen.session.status.QueryExplanation;
 import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.value.ResultTable;
@@ -16,21 +16,25 @@ final class ReadCommands {
     private final ClusterControl control;
     private final Namespace namespace;
     private final SessionSettings settings;
+    private final SelectCommands selects;
 
-    ReadCommands(ClusterControl control, Namespace namespace, SessionSettings settings) {
+    ReadCommands(ClusterControl control, Namespace namespace, SessionSettings settings, SelectCommands selects) {
         this.control = control;
         this.namespace = namespace;
         this.settings = settings;
+        this.selects = selects;
     }
 
     Execution prepareSelect(Statement.Select statement) {
         return settings.answerDriverQuery(statement.query().text())
+                .or(() -> PsqlCatalog.answerQuery(
+                        control.getCatalog(), statement.query().text()))
                 .map(ReadCommands::returnRows)
-                .orElseGet(() -> {
-                    LocalSelect select = new LocalSelect(control.getCatalog(), statement.query());
-                    return new Execution(
-                            select.getColumns(), () -> new Result.Rows(ResultCursor.of(select.computeRows())));
-                });
+                .orElseGet(() -> selects.prepareSelect(statement.query()));
+    }
+
+    Execution prepareSubscribe(Statement.Subscribe statement) {
+        return selects.prepareSubscribe(statement);
     }
 
     Execution prepareShow(Statement.Show statement) {

@@ -2,10 +2,14 @@ package io.bullpen.session;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 
 /** A possibly unbounded sequence that the client pulls, so that a slow client applies backpressure to its source. */
 @FunctionalInterface
 public interface ResultCursor<T> extends AutoCloseable {
+    /** The most rows that a cursor over a topic decodes at once. */
+    int BATCH_SIZE = 1024;
+
     static <T> ResultCursor<T> of(List<T> elements) {
         Iterator<List<T>> batches = List.of(elements).iterator();
         return () -> batches.hasNext() ? batches.next() : List.of();
@@ -13,6 +17,28 @@ public interface ResultCursor<T> extends AutoCloseable {
 
     /** Blocks until at least one element is available, or returns an empty list at the end of the sequence. */
     List<T> readBatch() throws InterruptedException;
+
+    /** Returns a cursor over the transformed batches, which may have fewer elements or none. It owns this cursor. */
+    default <R> ResultCursor<R> mapBatches(Function<List<T>, List<R>> transformation) {
+        ResultCursor<T> source = this;
+        return new ResultCursor<>() {
+            @Override
+            public List<R> readBatch() throws InterruptedException {
+                for (List<T> batch = source.readBatch(); !batch.isEmpty(); batch = source.readBatch()) {
+                    List<R> result = transformation.apply(batch);
+                    if (!result.isEmpty()) {
+                        return result;
+                    }
+                }
+                return List.of();
+            }
+
+            @Override
+            public void close() {
+                source.close();
+            }
+        };
+    }
 
     @Override
     default void close() {}

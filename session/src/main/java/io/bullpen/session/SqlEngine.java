@@ -16,9 +16,13 @@ public final class SqlEngine implements SqlService {
     private final ClusterControl control;
     private final Namespace namespace;
     private final CatalogEditor editor;
+    private final LogService log;
+    private final ReadBudget readBudget =
+            new ReadBudget((int) (Runtime.getRuntime().maxMemory() >> 20) / 2);
 
     public SqlEngine(ClusterControl control, LogService log, Namespace namespace, InstantSource clock) {
         this.control = control;
+        this.log = log;
         this.namespace = namespace;
         this.editor = new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread);
     }
@@ -29,7 +33,7 @@ public final class SqlEngine implements SqlService {
         return new ClientSession(
                 control,
                 settings,
-                new ReadCommands(control, namespace, settings),
+                new ReadCommands(control, namespace, settings, new SelectCommands(control, log, readBudget, notices)),
                 new WriteCommands(control, editor, user, notices),
                 notices);
     }

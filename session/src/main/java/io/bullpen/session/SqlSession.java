@@ -1,13 +1,15 @@
 package io.bullpen.session;
 
+import io.bullpen.data.Column;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The state of one client. One thread at a time uses a session, its commands and their cursors. Calls may block, and
  * an interrupt cancels them. Errors for the user are {@code QueryException}s.
  */
-public interface SqlSession {
+public interface SqlSession extends AutoCloseable {
     /** Parses statements separated by semicolons. The positions in their errors refer to {@code sql}. */
     List<Command> parseCommands(String sql);
 
@@ -16,4 +18,11 @@ public interface SqlSession {
 
     /** Returns the settings whose current values a PostgreSQL client expects to be sent. */
     Map<String, String> getReportedSettings();
+
+    /** Returns the columns of the cursor that {@code DECLARE} opened as {@code name}. */
+    Optional<List<Column>> findCursorColumns(String name);
+
+    /** Closes the declared cursors. */
+    @Override
+    void close();
 }

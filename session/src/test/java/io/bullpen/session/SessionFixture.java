@@ -79,20 +79,24 @@ abstract class SessionFixture {
     /** Returns each row as its values joined by {@code |}: those of {@code columnNames}, or all if none is given. */
     List<String> queryRows(String sql, String... columnNames) throws InterruptedException {
         Execution execution = session.parseCommands(sql).getFirst().prepareExecution();
-        List<Column> columns = execution.columns();
-        return ((Result.Rows) execution.action().execute())
-                .cursor().readBatch().stream()
-                        .map(row -> IntStream.range(0, columns.size())
-                                .filter(index -> columnNames.length == 0
-                                        || List.of(columnNames)
-                                                .contains(columns.get(index).name()))
-                                .mapToObj(index -> row.get(index) == null
-                                        ? "NULL"
-                                        : ValueText.formatValue(
-                                                row.get(index),
-                                                columns.get(index).type()))
-                                .collect(Collectors.joining("|")))
-                        .toList();
+        List<String> lines = new ArrayList<>();
+        try (var cursor = ((Result.Rows) execution.action().execute()).cursor()) {
+            for (var rows = cursor.readBatch(); !rows.isEmpty(); rows = cursor.readBatch()) {
+                rows.forEach(row -> lines.add(formatRow(execution.columns(), row, columnNames)));
+            }
+        }
+        return lines;
+    }
+
+    static String formatRow(List<Column> columns, List<?> row, String... columnNames) {
+        return IntStream.range(0, columns.size())
+                .filter(index -> columnNames.length == 0
+                        || List.of(columnNames).contains(columns.get(index).name()))
+                .mapToObj(index -> row.get(index) == null
+                        ? "NULL"
+                        : ValueText.formatValue(
+                                row.get(index), columns.get(index).type()))
+                .collect(Collectors.joining("|"));
     }
 
     String copyData(String sql, String data) throws InterruptedException {

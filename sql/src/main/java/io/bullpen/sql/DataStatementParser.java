@@ -50,11 +50,16 @@ final class DataStatementParser {
         if (!cursor.tryConsume("from")) {
             return new Statement.Subscribe(query, filter, null);
         }
-        cursor.tryConsume("timestamp");
+        // A driver that inlines a parameter encloses it in parentheses.
+        boolean parenthesized = cursor.tryConsume("(");
         if (cursor.isAtEnd() || cursor.peekToken().kind() == Token.Kind.SYMBOL) {
             throw cursor.createSyntaxError("a position in single quotes");
         }
-        return new Statement.Subscribe(query, filter, cursor.readToken().value());
+        String position = cursor.readToken().value();
+        if (parenthesized) {
+            cursor.expectTokens(")");
+        }
+        return new Statement.Subscribe(query, filter, position);
     }
 
     Statement readCopy() {

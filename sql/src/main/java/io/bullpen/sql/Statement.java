@@ -107,8 +107,8 @@ public sealed interface Statement {
     /** Rolls back a transaction block. */
     record Rollback() implements Statement {}
 
-    /** Opens a cursor over a {@link Select} or a {@link Subscribe}. */
-    record DeclareCursor(String name, Statement source) implements Statement {}
+    /** Opens a cursor over a {@link Select} or a {@link Subscribe}. With {@code hold} it outlives its transaction. */
+    record DeclareCursor(String name, Statement source, boolean hold) implements Statement {}
 
     /** Reads from a cursor. {@code rowCount} is {@code Long.MAX_VALUE} for ALL. */
     record Fetch(String cursor, long rowCount) implements Statement {}

@@ -136,9 +136,10 @@ public final class StatementParser {
         String name = cursor.readIdentifier("a cursor name").value();
         cursor.tryConsume("no", "scroll");
         cursor.expectTokens("cursor");
-        skipWords("with", "without", "hold");
+        boolean hold = cursor.tryConsume("with", "hold");
+        cursor.tryConsume("without", "hold");
         cursor.expectTokens("for");
-        return new Statement.DeclareCursor(name, data.readRowSource());
+        return new Statement.DeclareCursor(name, data.readRowSource(), hold);
     }
 
     private Statement readFetch() {

@@ -123,7 +123,7 @@ class StatementParserTest {
         assertParsed("BEGIN ISOLATION LEVEL READ COMMITTED", new Statement.Begin());
         assertParsed(
                 "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE q",
-                new Statement.DeclareCursor("c", new Statement.Subscribe("q", null, null)));
+                new Statement.DeclareCursor("c", new Statement.Subscribe("q", null, null), true));
         assertParsed("FETCH FORWARD 10 FROM \"C\"", new Statement.Fetch("C", 10));
         assertParsed("CLOSE ALL", new Statement.CloseCursor(null));
     }

@@ -11,7 +11,7 @@ import io.bullpen.runtime.Step;
 import java.util.stream.Stream;
 
 /** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no row is moved. */
-final class RowChunk {
+public final class RowChunk {
     /** The table's columns, then the sequence. */
     private final Vector[] columns;
 
@@ -21,7 +21,7 @@ final class RowChunk {
     private long byteCount;
     private long minTimeNanos = Long.MAX_VALUE;
 
-    RowChunk(StreamTable table) {
+    public RowChunk(StreamTable table) {
         columns = Stream.concat(table.columns().stream().map(Column::type), Stream.of(SqlType.BIGINT))
                 .map(Vector::new)
                 .toArray(Vector[]::new);
@@ -30,7 +30,7 @@ final class RowChunk {
     }
 
     /** Empties the chunk, and continues the dictionaries of {@code predecessor} unless they are full. */
-    void reset(int capacity, RowChunk predecessor) {
+    public void reset(int capacity, RowChunk predecessor) {
         for (int index = 0; index < columns.length; index++) {
             columns[index].reset(capacity);
             if (columns[index].getType().kind() == TypeKind.VARCHAR) {
@@ -43,36 +43,36 @@ final class RowChunk {
         minTimeNanos = Long.MAX_VALUE;
     }
 
-    Vector[] getColumns() {
+    public Vector[] getColumns() {
         return columns;
     }
 
-    int getRowCount() {
+    public int getRowCount() {
         return rowCount;
     }
 
-    long getByteCount() {
+    public long getByteCount() {
         return byteCount;
     }
 
     /** Returns the lowest time of an unreleased row, or {@code Long.MAX_VALUE} if there is none. */
-    long getMinTimeNanos() {
+    public long getMinTimeNanos() {
         return minTimeNanos;
     }
 
-    Position getPosition(int row) {
+    public Position getPosition(int row) {
         return new Position(times.getWords()[row], sequences.getWords()[row]);
     }
 
     /** Keeps the row that has been decoded at index {@link #getRowCount}. */
-    void acceptRow(long timeNanos, long sequence, int rowBytes) {
+    public void acceptRow(long timeNanos, long sequence, int rowBytes) {
         sequences.getWords()[rowCount++] = sequence;
         byteCount += rowBytes;
         minTimeNanos = Math.min(minTimeNanos, timeNanos);
     }
 
     /** Writes the indexes of the rows in {@code step} to {@code selection}, and returns their count. */
-    int releaseRows(Step step, int[] selection) {
+    public int releaseRows(Step step, int[] selection) {
         long[] timeWords = times.getWords();
         long startNanos = step.start().timeNanos();
         long endNanos = step.end().timeNanos();

@@ -73,7 +73,7 @@ final class QueryNormalizer {
             switch (token.kind()) {
                 case WORD -> normalizeWord(previous, token);
                 case QUOTED_IDENTIFIER -> appendIdentifier(previous, token);
-                case STRING -> appendString(previous, token);
+                case STRING -> appendOperand(SqlScript.quoteString(token.value()), token);
                 case SYMBOL -> normalizeSymbol(previous, token);
                 case NUMBER -> {
                     requireLimit(token, token.value().length(), MAX_NUMBER_LENGTH, "digits in a number; round it");
@@ -100,6 +100,9 @@ final class QueryNormalizer {
             lines.add(new Line(",", word));
         } else if (isKeyword(previous, word, next)) {
             normalizeSymbol(previous, word);
+            if (word.matches("limit") || word.matches("offset") || previous.matches("fetch")) {
+                normalizeRowCount();
+            }
         } else {
             appendIdentifier(previous, word);
         }
@@ -185,11 +188,21 @@ final class QueryNormalizer {
         lines.add(new Line(SqlScript.quoteIdentifier(token.value()), token));
     }
 
-    /** Calcite takes only a number as a row count, but a client may bind one as a string. */
-    private void appendString(Token previous, Token token) {
-        boolean isRowCount = (previous.matches("limit") || previous.matches("offset"))
-                && token.value().matches("[0-9]{1,18}");
-        appendOperand(isRowCount ? token.value() : SqlScript.quoteString(token.value()), token);
+    /** Calcite takes only a number as a row count, but a bound parameter may be {@code '5'} or {@code ('5'::int4)}. */
+    private void normalizeRowCount() {
+        boolean parenthesized = cursor.peekToken().matches("(");
+        Token count = cursor.peekToken(parenthesized ? 1 : 0);
+        if (count.isIdentifier() || !count.value().matches("[0-9]{1,18}") || count.kind() == Token.Kind.PARAMETER) {
+            return;
+        }
+        cursor.tryConsume("(");
+        appendOperand(cursor.readToken().value(), count);
+        if (cursor.tryConsume("::")) {
+            cursor.readIdentifier("an integer type");
+        }
+        if (parenthesized) {
+            cursor.expectTokens(")");
+        }
     }
 
     private void appendOperand(String text, Token token) {

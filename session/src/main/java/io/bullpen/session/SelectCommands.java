@@ -1,0 +1,116 @@
+package io.bullpen.session;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.read.CommittedRows;
+import io.bullpen.session.read.QueryPreview;
+import io.bullpen.session.rows.LocalSelect;
+import io.bullpen.session.rows.OrderedRows;
+import io.bullpen.session.rows.TableVersion;
+import io.bullpen.sql.BoundedQuery;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** {@code SELECT} and {@code SUBSCRIBE}: chooses the source of their rows. */
+final class SelectCommands {
+    private static final int TOPIC_READER_MEBIBYTES = 2;
+    private static final int SORT_MEBIBYTES = 32;
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final ReadBudget budget;
+    private final Consumer<String> notices;
+
+    SelectCommands(ClusterControl control, LogService log, ReadBudget budget, Consumer<String> notices) {
+        this.control = control;
+        this.log = log;
+        this.budget = budget;
+        this.notices = notices;
+    }
+
+    Execution prepareSelect(SqlText sql) {
+        Catalog catalog = control.getCatalog();
+        BoundedQuery query = QueryTranslator.translateSelect(sql, listRelations(catalog));
+        return new Execution(query.plan().columns(), () -> new Result.Rows(openRows(catalog, query)));
+    }
+
+    Execution prepareSubscribe(Statement.Subscribe statement) {
+        QueryEntry entry = CatalogLookup.requireQuery(control.getCatalog(), statement.query());
+        List<Column> columns = CommittedRows.listColumns(entry.query());
+        Expression filter = statement.filter() == null
+                ? null
+                : QueryTranslator.translateExpression(statement.filter(), statement.query(), columns, SqlType.BOOLEAN);
+        String position = Objects.requireNonNullElse(statement.position(), "latest");
+        return new Execution(CommittedRows.listSubscriptionColumns(columns), () -> {
+            ResultCursor<List<@Nullable Object>> rows = budget.openCursor(
+                    TOPIC_READER_MEBIBYTES, () -> CommittedRows.openSubscription(log, control, entry, position));
+            return new Result.Rows(filter == null ? rows : LocalSelect.filterRows(rows, columns, filter));
+        });
+    }
+
+    private ResultCursor<List<@Nullable Object>> openRows(Catalog catalog, BoundedQuery query)
+            throws InterruptedException {
+        StreamTable source = query.plan().findStream();
+        if (source.timeColumnIndex() >= 0) {
+            return openPreview(catalog, query);
+        }
+        LocalSelect select = new LocalSelect(query);
+        if (source.name().equals(BoundedQuery.NO_TABLE)) {
+            return select.transformRows(ResultCursor.of(List.of(List.of())));
+        }
+        ReferenceEntry reference = catalog.references().get(source.name());
+        if (reference != null) {
+            return select.transformRows(
+                    ResultCursor.of(TableVersion.ofNewest(reference).listRows()));
+        }
+        QueryEntry entry = CatalogLookup.requireQuery(catalog, source.name());
+        return budget.openCursor(
+                query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES,
+                () -> select.transformRows(CommittedRows.openSnapshot(log, control, entry)));
+    }
+
+    private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
+            throws InterruptedException {
+        if (query.limit() == null) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "stream \"%s\" has no end; add LIMIT for a preview, or write CREATE QUERY name AS SELECT ..."
+                            .formatted(query.plan().findStream().name()));
+        }
+        return budget.openCursor(
+                QueryPreview.MAX_MEBIBYTES,
+                () -> new OrderedRows(query, new QueryPreview(log, catalog, query.plan(), notices)));
+    }
+
+    /** Returns the tables, and the results of each query whose name no table has. */
+    private static Collection<Table> listRelations(Catalog catalog) {
+        Map<String, Table> relations = new TreeMap<>();
+        for (QueryEntry entry : CatalogLookup.listCurrentQueries(catalog)) {
+            StandingQuery query = entry.query();
+            relations.put(
+                    query.name(), BoundedQuery.describeStoredRows(query.name(), CommittedRows.listColumns(query)));
+        }
+        CatalogLookup.listTables(catalog).forEach(table -> relations.put(table.name(), table));
+        return relations.values();
+    }
+}

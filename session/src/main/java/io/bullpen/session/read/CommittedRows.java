@@ -1,0 +1,122 @@
+package io.bullpen.session.read;
+
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.session.ResultCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows in a query's result topic. It fetches only when the client asks for more, so a slow client delays nobody. */
+public final class CommittedRows implements ResultCursor<List<@Nullable Object>> {
+    private static final String POSITION_COLUMN = "bullpen_position";
+
+    private final TopicReader reader;
+    private final ResultWriters writers;
+    private final ResultDecoder decoder;
+    /** Null unless the rows are a subscription's. */
+    private final @Nullable ResumePositions positions;
+
+    private CommittedRows(TopicReader reader, ResultWriters writers, @Nullable ResumePositions positions) {
+        StandingQuery query = writers.entry().query();
+        this.reader = reader;
+        this.writers = writers;
+        this.decoder = new ResultDecoder(listColumns(query), query.format());
+        this.positions = positions;
+    }
+
+    /** Opens the rows that the topic holds now. */
+    public static CommittedRows openSnapshot(LogService log, ClusterControl control, QueryEntry entry)
+            throws InterruptedException {
+        Topic topic = Topic.describeTopic(log, entry.topic());
+        ResultWriters writers = new ResultWriters(control, entry);
+        writers.requireCompatible(true);
+        return new CommittedRows(new TopicReader(topic, topic.offsets()), writers, null);
+    }
+
+    /** Opens the unbounded sequence of rows after {@code position}. */
+    public static CommittedRows openSubscription(
+            LogService log, ClusterControl control, QueryEntry entry, String position) throws InterruptedException {
+        ResultWriters writers = new ResultWriters(control, entry);
+        writers.requireCompatible(position.equalsIgnoreCase("earliest"));
+        Topic topic = Topic.describeTopic(log, entry.topic());
+        ResumePositions positions = new ResumePositions(topic, writers.findIncompatibleId());
+        List<OffsetRange> ranges = positions.resolveOffsets(position).stream()
+                .map(offset -> new OffsetRange(offset, Long.MAX_VALUE))
+                .toList();
+        return new CommittedRows(new TopicReader(topic, ranges), writers, positions);
+    }
+
+    /** Returns the result columns. In JSON each can be NULL, because the rows of a replaced definition may lack it. */
+    public static List<Column> listColumns(StandingQuery query) {
+        return query.plan().columns().stream()
+                .map(column -> new Column(
+                        column.name(), column.type(), column.nullable() || query.format() == DataFormat.JSON))
+                .toList();
+    }
+
+    /** Returns {@code resultColumns}, followed by the position under a name that none of them has. */
+    public static List<Column> listSubscriptionColumns(List<Column> resultColumns) {
+        List<String> names = resultColumns.stream().map(Column::name).toList();
+        String name = POSITION_COLUMN;
+        for (int suffix = 0; names.contains(name); suffix++) {
+            name = POSITION_COLUMN + suffix;
+        }
+        return Stream.concat(resultColumns.stream(), Stream.of(new Column(name, SqlType.VARCHAR, false)))
+                .toList();
+    }
+
+    @Override
+    public List<List<@Nullable Object>> readBatch() throws InterruptedException {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        while (rows.size() < BATCH_SIZE) {
+            RecordCursor record = reader.readRecord();
+            if (record != null) {
+                rows.add(decodeRow(record));
+            } else if (!rows.isEmpty() || reader.isFinished()) {
+                break;
+            } else {
+                fetchRecords();
+            }
+        }
+        return rows;
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+
+    private void fetchRecords() throws InterruptedException {
+        boolean dropped = writers.areFinished();
+        if (!reader.fetchRecords(_ -> true) && dropped) {
+            throw new QueryException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "query \"%s\" has been dropped or suspended; see SHOW QUERIES"
+                            .formatted(writers.entry().query().name()));
+        }
+        if (writers.findIncompatibleId() > writers.entry().query().id()) {
+            writers.requireCompatible(true);
+        }
+    }
+
+    private List<@Nullable Object> decodeRow(RecordCursor record) {
+        List<@Nullable Object> row = decoder.decodeRow(Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY));
+        if (positions != null) {
+            row.add(positions.formatPosition(reader.getNextOffsets()));
+        }
+        return row;
+    }
+}

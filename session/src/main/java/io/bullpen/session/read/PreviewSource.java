@@ -1,0 +1,100 @@
+package io.bullpen.session.read;
+
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.dataflow.task.RowChunk;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.StreamTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Reads offset ranges of a stream into {@link PendingRows}, without the records that a dataflow rejects or finds late. */
+final class PreviewSource implements AutoCloseable {
+    /** An open transaction hides the records after its first, and a preview waits only briefly for it. */
+    private static final int MAX_EMPTY_FETCHES = 10;
+    /** With more pending rows than this, only the partitions that hold back the watermark are read. */
+    private static final long READ_AHEAD_BYTES = 8 << 20;
+
+    private final TopicReader reader;
+    private final RecordClassifier classifier;
+    private final PendingRows rows;
+    private final long startNanos;
+    private final long latenessNanos;
+    private final long[] watermarks;
+    private final long[] maxTimes;
+    private int emptyFetchCount;
+
+    /** Creates a source that omits the rows before {@code startNanos}. */
+    PreviewSource(Topic topic, StreamTable table, List<OffsetRange> ranges, long startNanos) {
+        this.startNanos = startNanos;
+        classifier = new RecordClassifier(table);
+        rows = new PendingRows(table);
+        latenessNanos = table.latenessNanos();
+        watermarks = new long[ranges.size()];
+        Arrays.fill(watermarks, Long.MIN_VALUE);
+        maxTimes = watermarks.clone();
+        reader = new TopicReader(topic, ranges);
+    }
+
+    PendingRows getRows() {
+        return rows;
+    }
+
+    boolean isFinished() {
+        return reader.isFinished() || emptyFetchCount == MAX_EMPTY_FETCHES;
+    }
+
+    /** Returns the time below which no further row is accepted. */
+    long computeWatermark() {
+        return IntStream.range(0, isFinished() ? 0 : watermarks.length)
+                .filter(partition -> !reader.isFinished(partition))
+                .mapToLong(partition -> watermarks[partition])
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns the highest time of a row, or {@code Long.MIN_VALUE} if the partition had none. */
+    long getMaxTimeNanos(int partition) {
+        return maxTimes[partition];
+    }
+
+    void fetchRows() throws InterruptedException {
+        long threshold = rows.getByteCount() < READ_AHEAD_BYTES ? Long.MAX_VALUE : computeWatermark();
+        emptyFetchCount =
+                reader.fetchRecords(partition -> watermarks[partition] <= threshold) ? 0 : emptyFetchCount + 1;
+        for (RecordCursor record = reader.readRecord(); record != null; record = reader.readRecord()) {
+            addRecord(reader.getPartition(), record);
+        }
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+
+    private void addRecord(int partition, RecordCursor record) {
+        RowChunk chunk = rows.openChunk();
+        RecordClassifier.Kind kind =
+                classifier.classifyRecord(partition, record, chunk.getColumns(), chunk.getRowCount());
+        long timeNanos = classifier.getTimeNanos();
+        if (kind == RecordClassifier.Kind.HEARTBEAT) {
+            raiseWatermark(partition, timeNanos);
+        } else if (kind == RecordClassifier.Kind.ROW && timeNanos >= watermarks[partition]) {
+            if (timeNanos >= startNanos) {
+                chunk.acceptRow(
+                        timeNanos,
+                        Position.toSequence(partition, record.getOffset()),
+                        Math.max(record.getValueLength(), Long.BYTES * chunk.getColumns().length));
+            }
+            maxTimes[partition] = Math.max(maxTimes[partition], timeNanos);
+            raiseWatermark(partition, timeNanos - latenessNanos);
+        }
+    }
+
+    private void raiseWatermark(int partition, long watermarkNanos) {
+        watermarks[partition] =
+                Math.max(watermarks[partition], Math.min(watermarkNanos, classifier.getTimeCapNanos() - latenessNanos));
+    }
+}

@@ -1,0 +1,69 @@
+package io.bullpen.session.read;
+
+import io.bullpen.data.Position;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.runtime.Step;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Divides the event time of a preview into steps. A step is at most one slide long, because a row can be in 100,000
+ * overlapping windows, and a longer step would hold all of their results at once. Times without rows are skipped.
+ */
+final class PreviewSteps {
+    private static final long MAX_SPAN_NANOS = Long.MAX_VALUE / 4;
+
+    private final long startNanos;
+    private final long windowSpanNanos;
+    private final long maxStepNanos;
+    private long timeNanos = Long.MIN_VALUE;
+    /** The time by which every window of the rows so far has ended. */
+    private long drainedNanos = Long.MIN_VALUE;
+
+    PreviewSteps(LogicalPlan plan, long startNanos) {
+        this.startNanos = startNanos;
+        windowSpanNanos = sumWindowSizes(plan);
+        maxStepNanos = listAggregates(plan)
+                .mapToLong(aggregate -> aggregate.window().slideNanos())
+                .min()
+                .orElse(MAX_SPAN_NANOS);
+    }
+
+    /** Returns the longest time between a row and the end of a window that depends on it. */
+    static long sumWindowSizes(LogicalPlan plan) {
+        return Math.min(
+                MAX_SPAN_NANOS,
+                listAggregates(plan)
+                        .mapToLong(aggregate -> aggregate.window().sizeNanos())
+                        .sum());
+    }
+
+    /**
+     * Returns the next step, or nothing until there are more rows or a higher watermark.
+     *
+     * @param nextRowNanos the lowest time of a pending row, or {@code Long.MAX_VALUE} if there is none
+     */
+    Optional<Step> takeStep(long nextRowNanos, long watermarkNanos) {
+        long firstNanos = timeNanos < drainedNanos ? timeNanos : nextRowNanos;
+        if (firstNanos >= watermarkNanos) {
+            return Optional.empty();
+        }
+        Position start = Position.atTime(Math.max(timeNanos, startNanos));
+        timeNanos = Math.min(watermarkNanos, addSaturating(firstNanos, maxStepNanos));
+        if (nextRowNanos < timeNanos) {
+            drainedNanos = addSaturating(timeNanos, windowSpanNanos);
+        }
+        return Optional.of(new Step(start, Position.atTime(timeNanos), false));
+    }
+
+    private static long addSaturating(long nanos, long durationNanos) {
+        return Math.min(nanos, Long.MAX_VALUE - durationNanos) + durationNanos;
+    }
+
+    private static Stream<LogicalNode.WindowAggregate> listAggregates(LogicalPlan plan) {
+        return plan.listNodes().stream()
+                .filter(LogicalNode.WindowAggregate.class::isInstance)
+                .map(LogicalNode.WindowAggregate.class::cast);
+    }
+}

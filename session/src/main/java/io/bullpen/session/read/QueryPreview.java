@@ -1,0 +1,144 @@
+package io.bullpen.session.read;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.Step;
+import io.bullpen.session.ResultCursor;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.value.ValueText;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of a streaming query over the recent records of its stream. It runs a step only when the client needs
+ * more rows, and retains only operator state, the rows above the watermark and the output of one step.
+ */
+public final class QueryPreview implements ResultCursor<List<@Nullable Object>> {
+    public static final int MAX_MEBIBYTES = 96;
+    private static final long MIN_SPAN_NANOS = 1_000_000_000;
+
+    private final PreviewSource source;
+    private final LocalDataflow dataflow;
+    private final PreviewSteps steps;
+    private final ResultDecoder decoder;
+    private final Consumer<String> notices;
+    private final Queue<ByteReader> output = new ArrayDeque<>();
+    private boolean errorReported;
+
+    /** Locates the recent records, and sends a notice that describes them. */
+    public QueryPreview(LogService log, Catalog catalog, LogicalPlan plan, Consumer<String> notices)
+            throws InterruptedException {
+        StreamTable table = plan.findStream();
+        Topic topic = Topic.describeTopic(log, table.topic());
+        // Twice the window size contains a whole window, however the windows are aligned.
+        PreviewRange range =
+                PreviewRange.findRange(topic, table, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.sumWindowSizes(plan)));
+        long startNanos = range.computeStartNanos();
+        notices.accept(describeRange(table, range));
+        this.notices = notices;
+        steps = new PreviewSteps(plan, startNanos);
+        dataflow = new LocalDataflow(plan, startNanos, computeReferenceRows(catalog, plan));
+        decoder = new ResultDecoder(plan.columns(), LocalDataflow.OUTPUT_FORMAT);
+        source = new PreviewSource(topic, table, range.getOffsets(), startNanos);
+    }
+
+    @Override
+    public List<List<@Nullable Object>> readBatch() throws InterruptedException {
+        while (output.isEmpty()) {
+            Optional<Step> step = steps.takeStep(source.getRows().getMinTimeNanos(), source.computeWatermark());
+            if (step.isPresent()) {
+                source.getRows().beginStep(step.get());
+                dataflow.runStep(step.get(), source.getRows()).forEach(this::addOutput);
+            } else if (source.isFinished()) {
+                break;
+            } else {
+                source.fetchRows();
+            }
+            checkLimits();
+        }
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        while (!output.isEmpty() && rows.size() < BATCH_SIZE) {
+            rows.add(decoder.decodeRow(readValue(output.element())));
+            if (output.element().getRemaining() == 0) {
+                output.remove();
+            }
+        }
+        return rows;
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+
+    private void addOutput(TaskGraph.OutputChunk chunk) {
+        ByteReader records = new ByteReader(chunk.records());
+        if (chunk.output() != StandingQuery.ERROR_OUTPUT) {
+            output.add(records);
+        } else if (!errorReported) {
+            errorReported = true;
+            notices.accept("evaluation errors remove rows from the result; the first is "
+                    + readValue(records).decodeUtf8());
+        }
+    }
+
+    private void checkLimits() throws InterruptedException {
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        if (dataflow.getRetainedBytes() + source.getRows().getByteCount() > (long) MAX_MEBIBYTES << 20) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the preview needs more than %d MiB; add a filter, shorten its frames, or use CREATE QUERY"
+                            .formatted(MAX_MEBIBYTES));
+        }
+    }
+
+    /** Reads one record in the layout of {@link io.bullpen.data.EncodedRecords}. */
+    private static ByteSlice readValue(ByteReader records) {
+        ByteReader body = new ByteReader(records.readBytes(records.readInt()));
+        body.readBytes(Math.max(0, body.readVarintAsInt()));
+        return body.readSlice();
+    }
+
+    private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan) {
+        Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
+        for (LogicalNode node : plan.listNodes()) {
+            if (node instanceof LogicalNode.LookupJoin join) {
+                rowsByTable.computeIfAbsent(
+                        join.table().name(),
+                        name -> CatalogLookup.requireReference(catalog, name).computeRows(Long.MAX_VALUE));
+            }
+        }
+        return rowsByTable;
+    }
+
+    private static String describeRange(StreamTable table, PreviewRange range) {
+        if (!range.isComplete()) {
+            return "the preview reads only the last %d records of \"%s\", so its windows and frames lack rows"
+                    .formatted(range.countRecords(), table.name());
+        }
+        long startNanos = range.computeStartNanos();
+        return "the preview reads \"%s\" from %s to its newest record"
+                .formatted(
+                        table.name(),
+                        startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos));
+    }
+}

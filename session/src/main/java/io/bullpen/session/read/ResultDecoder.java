@@ -1,0 +1,54 @@
+package io.bullpen.session.read;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.Vector;
+import io.bullpen.formats.RowDecoder;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the values of result records into boxed rows. */
+final class ResultDecoder {
+    /** The input after which the string dictionaries are discarded, so that they do not grow with the topic. */
+    private static final int MAX_DICTIONARY_BYTES = 256 << 10;
+
+    private final RowDecoder decoder;
+    private final Vector[] vectors;
+    private long decodedBytes;
+
+    ResultDecoder(List<Column> columns, DataFormat format) {
+        decoder = RowDecoder.create(
+                new StreamTable("", columns, -1, 0, "", format, null, null, null, Collections.emptySortedMap()));
+        vectors = columns.stream().map(column -> new Vector(column.type())).toArray(Vector[]::new);
+    }
+
+    /** Returns a mutable list of the values. */
+    List<@Nullable Object> decodeRow(ByteSlice value) {
+        if (decodedBytes > MAX_DICTIONARY_BYTES) {
+            Arrays.setAll(vectors, index -> new Vector(vectors[index].getType()));
+            decodedBytes = 0;
+        }
+        decodedBytes += value.length();
+        for (Vector vector : vectors) {
+            vector.reset(1);
+        }
+        String problem = decoder.decodeRow(value.array(), value.offset(), value.length(), vectors, 0);
+        if (problem != null) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "a record of the result topic does not have the query's current columns: " + problem);
+        }
+        List<@Nullable Object> row = new ArrayList<>();
+        for (Vector vector : vectors) {
+            row.add(vector.getObject(0));
+        }
+        return row;
+    }
+}

@@ -1,0 +1,63 @@
+package io.bullpen.session.read;
+
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.session.status.DataflowProgress;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The definitions that write the result topic of {@code entry}: those that it replaced, itself and its replacements. */
+record ResultWriters(ClusterControl control, QueryEntry entry) {
+    /** Returns true if the query is dropped and its last rows are committed. */
+    boolean areFinished() {
+        return listWriters().allMatch(this::isFinished);
+    }
+
+    /** Returns the ID of the last definition whose records the columns of {@code entry} would misread, or 0. */
+    int findIncompatibleId() {
+        return listIncompatibleWriters()
+                .mapToInt(writer -> writer.query().id())
+                .max()
+                .orElse(0);
+    }
+
+    /** Throws if an incompatible definition can still write or, with {@code includesHistory}, ever could. */
+    void requireCompatible(boolean includesHistory) {
+        if (listIncompatibleWriters().anyMatch(writer -> includesHistory || !isFinished(writer))) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "Avro query \"%s\" was replaced by one with other columns; SUBSCRIBE FROM LATEST once the replacement applies"
+                            .formatted(entry.query().name()));
+        }
+    }
+
+    /** JSON is matched by name, but an Avro record does not identify its schema. */
+    private Stream<QueryEntry> listIncompatibleWriters() {
+        return listWriters()
+                .filter(writer -> writer.query().format() == DataFormat.AVRO
+                        && !listUnnamedColumns(writer).equals(listUnnamedColumns(entry)));
+    }
+
+    private Stream<QueryEntry> listWriters() {
+        return control.getCatalog().queries().values().stream()
+                .filter(writer -> writer.topic().equals(entry.topic()));
+    }
+
+    private boolean isFinished(QueryEntry writer) {
+        DataflowEntry dataflow = control.getCatalog().dataflows().get(writer.dataflowId());
+        return writer.endNanos() != QueryEntry.NO_END
+                && (dataflow == null
+                        || DataflowProgress.of(dataflow, control.getStatus()).getCommittedNanos() >= writer.endNanos());
+    }
+
+    private static List<Column> listUnnamedColumns(QueryEntry writer) {
+        return writer.query().plan().columns().stream()
+                .map(column -> new Column("", column.type(), column.nullable()))
+                .toList();
+    }
+}

@@ -1,0 +1,38 @@
+package io.bullpen.session.read;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** A topic as it was when a statement started. {@code offsets} has the range of each partition. */
+record Topic(LogService log, String name, String id, List<OffsetRange> offsets) {
+    static Topic describeTopic(LogService log, String name) throws InterruptedException {
+        TopicDescription description = awaitResponse(log.describeTopic(name))
+                .orElseThrow(() -> new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "topic \"%s\" has been deleted".formatted(name)));
+        return new Topic(log, name, description.id(), awaitResponse(log.listOffsets(name)));
+    }
+
+    /** Waits for a request to the log, and converts its failure into an error for the user. */
+    static <T> T awaitResponse(CompletableFuture<T> response) throws InterruptedException {
+        // A completed future does not test the interrupt flag.
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        try {
+            return response.get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof LogException failure) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot read from Kafka: " + failure.getMessage());
+            }
+            throw new IllegalStateException(e);
+        }
+    }
+}

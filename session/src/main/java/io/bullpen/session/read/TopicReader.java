@@ -1,0 +1,90 @@
+package io.bullpen.session.read;
+
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.RecordCursor;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one offset range of each partition of a topic. Calls block, and an interrupt cancels them. */
+final class TopicReader implements AutoCloseable {
+    private static final int FETCH_BYTES = 1 << 20;
+    private static final int FETCH_WAIT_MILLIS = 200;
+
+    private final LogReader reader;
+    private final Topic topic;
+    private final long[] offsets;
+    private final long[] endOffsets;
+    private final Queue<Response> responses = new ArrayDeque<>();
+
+    private record Response(int partition, FetchedRecords fetched) {}
+
+    TopicReader(Topic topic, List<OffsetRange> ranges) {
+        this.reader = topic.log().openReader();
+        this.topic = topic;
+        this.offsets = ranges.stream().mapToLong(OffsetRange::start).toArray();
+        this.endOffsets = ranges.stream().mapToLong(OffsetRange::end).toArray();
+    }
+
+    boolean isFinished(int partition) {
+        return offsets[partition] >= endOffsets[partition];
+    }
+
+    boolean isFinished() {
+        return IntStream.range(0, offsets.length).allMatch(this::isFinished);
+    }
+
+    /** Fetches from the {@code selected} partitions, once {@link #readRecord} has returned null. Returns false if no offset advances. */
+    boolean fetchRecords(IntPredicate selected) throws InterruptedException {
+        List<PartitionFetch> requests = IntStream.range(0, offsets.length)
+                .filter(partition -> !isFinished(partition) && selected.test(partition))
+                .mapToObj(partition -> new PartitionFetch(
+                        new LogPartition(topic.name(), partition),
+                        topic.id(),
+                        offsets[partition],
+                        FETCH_BYTES / offsets.length))
+                .toList();
+        List<FetchedRecords> results = Topic.awaitResponse(reader.fetch(requests, FETCH_WAIT_MILLIS));
+        for (int index = 0; index < requests.size(); index++) {
+            responses.add(new Response(requests.get(index).partition().index(), results.get(index)));
+        }
+        return responses.stream().anyMatch(response -> response.fetched().nextOffset() > offsets[response.partition()]);
+    }
+
+    /** Returns a cursor at the next fetched record, or null if another fetch is needed. */
+    @Nullable
+    RecordCursor readRecord() {
+        for (Response response = responses.peek(); response != null; response = responses.peek()) {
+            RecordCursor records = response.fetched().records();
+            if (records.advance() && records.getOffset() < endOffsets[response.partition()]) {
+                offsets[response.partition()] = records.getOffset() + 1;
+                return records;
+            }
+            offsets[response.partition()] = response.fetched().nextOffset();
+            responses.remove();
+        }
+        return null;
+    }
+
+    /** Returns the partition of the current record. */
+    int getPartition() {
+        return responses.element().partition();
+    }
+
+    /** Returns the offset of the first unread record in each partition. The caller must not change the array. */
+    long[] getNextOffsets() {
+        return offsets;
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+}

@@ -1,0 +1,2 @@
+/** Cursors over topics: subscriptions, committed results and previews. None of them involves a worker. */
+package io.bullpen.session.read;

@@ -1,0 +1,136 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.data.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReadStatementsTest extends SessionFixture {
+    private static final String COUNTS =
+            "SELECT window_start, COUNT(*) AS n FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end";
+
+    @BeforeEach
+    void createQuery() throws InterruptedException {
+        execute(CREATE_TRADES);
+        execute(
+                "CREATE QUERY q WITH ('partitions' = '2') AS SELECT symbol, COUNT(*) OVER (PARTITION BY symbol ORDER BY ts) AS n FROM trades");
+    }
+
+    @Test
+    void selectsCommittedResults() throws InterruptedException {
+        appendResults(0, 3000);
+        assertThat(queryRows("SELECT * FROM q")).hasSize(3000).doesNotHaveDuplicates();
+        assertThat(queryRows("SELECT n + 1 FROM q WHERE n = 2999")).containsExactly("3000");
+        assertThat(queryRows("SELECT n FROM q ORDER BY n DESC LIMIT ('2'::int4) OFFSET '1'"))
+                .containsExactly("2998", "2997");
+        assertThat(queryRows("SELECT n FROM q OFFSET 2990 ROWS FETCH FIRST '20' ROWS ONLY"))
+                .hasSize(10);
+        assertThat(queryRows("SELECT n FROM q LIMIT 0")).isEmpty();
+    }
+
+    @Test
+    void resumesAfterEveryRowWithoutGapOrDuplicate() throws InterruptedException {
+        appendResults(0, 30);
+        List<Long> values = new ArrayList<>();
+        String position = "earliest";
+        for (int index = 0; index < 10; index++) {
+            execute("CLOSE ALL; DECLARE c CURSOR FOR SUBSCRIBE q WHERE MOD(n, 3) = 0 FROM '" + position + "'");
+            String[] row = queryRows("FETCH c").getFirst().split("\\|", -1);
+            values.add(Long.valueOf(row[1]));
+            position = row[2];
+        }
+        assertThat(values).containsExactlyInAnyOrder(0L, 3L, 6L, 9L, 12L, 15L, 18L, 21L, 24L, 27L);
+        assertFails("SUBSCRIBE q FROM '" + position + "99'", SqlState.INVALID_PARAMETER_VALUE, "retained offsets");
+        assertFails("SUBSCRIBE q FROM '00000000-0-0'", SqlState.INVALID_PARAMETER_VALUE, "another query");
+        assertFails("SUBSCRIBE q FROM 'yesterday'", SqlState.INVALID_PARAMETER_VALUE, "FROM EARLIEST");
+    }
+
+    @Test
+    void subscribesToNewRowsAndFetchesOnlyOnDemand() throws InterruptedException {
+        appendResults(0, 4);
+        execute("DECLARE c CURSOR FOR SUBSCRIBE q");
+        logCalls.clear();
+        appendResults(4, 6);
+        assertThat(queryRows("FETCH 0 FROM c")).isEmpty();
+        assertThat(logCalls).isEmpty();
+        assertThat(queryRows("FETCH 2 FROM c", "n")).containsExactlyInAnyOrder("4", "5");
+        appendResults(6, 7);
+        assertThat(queryRows("FETCH ALL FROM c", "n")).containsExactly("6");
+
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> queryRows("FETCH c")).isInstanceOf(InterruptedException.class);
+        assertFails("FETCH c", SqlState.INVALID_CURSOR_NAME, "DECLARE");
+    }
+
+    @Test
+    void closesCursorsWithoutHoldAtCommit() throws InterruptedException {
+        execute("BEGIN; DECLARE a CURSOR FOR SELECT 1; DECLARE b CURSOR WITH HOLD FOR SELECT 2; COMMIT");
+        assertFails("FETCH a", SqlState.INVALID_CURSOR_NAME, "\"a\"");
+        assertFails("DECLARE b CURSOR FOR SELECT 3", SqlState.DUPLICATE_CURSOR, "\"b\"");
+        assertThat(queryRows("FETCH ALL FROM b")).containsExactly("2");
+    }
+
+    @Test
+    void neverDecodesAvroRowsWithOtherColumns() throws InterruptedException {
+        execute(
+                "CREATE QUERY a WITH ('format' = 'avro') AS SELECT 1.5 AS x FROM trades; DECLARE c CURSOR FOR SUBSCRIBE a");
+        control.earliestCutsByDataflow.put(getDataflow("a").id(), toNanos(1000));
+        execute("CREATE OR REPLACE QUERY a AS SELECT 1.25 AS x FROM trades");
+        assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("replaced");
+        assertFails("SELECT * FROM a", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "replaced");
+    }
+
+    @Test
+    void previewsWithoutLateOrInvalidRecordsAndStoresNothing() throws InterruptedException {
+        appendTrade(0, -5000);
+        appendTrade(0, -3000);
+        appendTrade(0, -4500);
+        appendValue("trades", 1, "invalid");
+        appendTrade(1, -4900);
+        Catalog before = control.catalog;
+        logCalls.clear();
+        assertThat(queryRows(COUNTS + " LIMIT 10")).containsExactly("2027-01-07 23:59:55|2", "2027-01-07 23:59:57|1");
+        assertThat(control.catalog).isSameAs(before);
+        assertThat(logCalls).containsOnly("describeTopic", "listOffsets", "openReader", "fetch", "close");
+        assertThat(Collections.frequency(logCalls, "close")).isEqualTo(Collections.frequency(logCalls, "openReader"));
+
+        assertThat(queryRows("SELECT 2 / (SECOND(ts) - 55) FROM trades LIMIT 5"))
+                .containsExactly("1");
+        assertThat(notices.getLast()).contains("evaluation errors");
+        assertFails(COUNTS, SqlState.FEATURE_NOT_SUPPORTED, "add LIMIT");
+    }
+
+    @Test
+    void previewsOnlyRecentWholeWindowsOfUnevenPartitions() throws InterruptedException {
+        assertThat(queryRows(COUNTS + " LIMIT 10")).isEmpty();
+        for (int millis = -40_000; millis < 0; millis++) {
+            appendTrade(millis % 10 == 0 ? 0 : 1, millis);
+        }
+        assertThat(queryRows(COUNTS + " LIMIT 100"))
+                .hasSizeBetween(2, 10)
+                .allMatch(row -> row.endsWith("|1000"))
+                .endsWith("2027-01-07 23:59:59|1000");
+    }
+
+    @Test
+    void refusesCursorsBeyondBudgetUntilOneCloses() throws InterruptedException {
+        ReadBudget budget = new ReadBudget(3);
+        ReadBudget.CursorFactory<String> factory = () -> ResultCursor.of(List.of("row"));
+        try (var _ = budget.openCursor(2, factory)) {
+            assertThatThrownBy(() -> budget.openCursor(2, factory)).hasMessageContaining("leave 1 MiB");
+        }
+        assertThat(budget.openCursor(3, factory).readBatch()).containsExactly("row");
+    }
+
+    private void appendResults(int start, int end) {
+        for (int value = start; value < end; value++) {
+            appendValue("bullpen.results.q", value % 2, "{\"symbol\":\"A\",\"n\":%d}".formatted(value));
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package io.bullpen.session.read;
+
+import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.task.RowChunk;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import io.bullpen.runtime.Step;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Prints the thread CPU time per input row of each SQL construct, through the planner and the operators of one task.
+ * Run it in the repository's root. An argument selects the constructs whose names contain it.
+ */
+public final class SqlCostBenchmark {
+    private static final int SMALL_BATCH_COUNT = 25;
+    private static final int LARGE_BATCH_COUNT = 500;
+    private static final int RUN_COUNT = 2;
+    private static final int SYMBOL_COUNT = 100;
+    private static final long ROW_INTERVAL_NANOS = 100_000;
+    private static final List<String> AGGREGATES = List.of(
+            "AVG(price)",
+            "SUM(CAST(price AS DOUBLE))",
+            "MAX(price)",
+            "MIN(trade_id)",
+            "FIRST_VALUE(price)",
+            "STDDEV(price)",
+            "COUNT(DISTINCT price)",
+            "SUM(quantity) FILTER (WHERE side = 'S0')");
+
+    private final List<Table> tables;
+    private final Map<String, ReferenceRows> referenceRows = Map.of("symbols", createSymbols());
+    private final Trades trades;
+
+    /** {@code template} is a query with a placeholder for each of {@code sizes}: a short one, and usually a long one. */
+    private record Construct(String name, String template, List<String> sizes) {}
+
+    private SqlCostBenchmark() throws IOException {
+        tables = SqlScript.splitStatements(Files.readString(Path.of("workloads/schema.sql"))).stream()
+                .map(text -> ((Statement.CreateTable) StatementParser.parseStatement(text)).table())
+                .toList();
+        trades = new Trades((StreamTable) tables.getFirst());
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        SqlCostBenchmark benchmark = new SqlCostBenchmark();
+        System.out.println(
+                "| construct | short, small | short, large | long, small | long, large |\n| --- | ---: | ---: | ---: | ---: |");
+        listConstructs().stream()
+                .filter(construct -> arguments.length == 0 || construct.name().contains(arguments[0]))
+                .forEach(benchmark::printCosts);
+    }
+
+    private static List<Construct> listConstructs() {
+        List<Construct> constructs = new ArrayList<>();
+        Stream.of(
+                        "price",
+                        "price * quantity / 3",
+                        "CASE WHEN quantity BETWEEN 5 AND 500 THEN price END",
+                        "COALESCE(NULLIF(quantity, 7), 0)",
+                        "CAST(price AS VARCHAR)",
+                        "symbol LIKE '%%1_'",
+                        "LOWER(CONCAT(symbol, venue))",
+                        "ROUND(LN(price), 2)",
+                        "EXTRACT(MONTH FROM trade_time)")
+                .forEach(item -> constructs.add(
+                        new Construct(item.formatted(), "SELECT " + item + " FROM trades", List.of(""))));
+        constructs.add(
+                new Construct("LEFT JOIN", "SELECT sector FROM trades LEFT JOIN symbols USING (symbol)", List.of("")));
+        constructs.add(new Construct(
+                "IN", "SELECT quantity IN (%s) FROM trades", List.of(listEvenNumbers(10), listEvenNumbers(5000))));
+        constructs.add(createOver("EMA", "EMA(price, 0.1)", "", ""));
+        constructs.add(createOver("UNBOUNDED: AVG(price)", "AVG(price)", "ROWS UNBOUNDED PRECEDING", ""));
+        constructs.add(createOver("LAG", "LAG(price, %s)", "", "10", "10000"));
+        AGGREGATES.forEach(
+                call -> constructs.add(createOver("ROWS: " + call, call, "ROWS %s PRECEDING", "10", "10000")));
+        AGGREGATES.forEach(call -> constructs.add(
+                createOver("RANGE: " + call, call, "RANGE INTERVAL '%s' SECOND PRECEDING", "0.1", "100")));
+        for (String function : List.of("TUMBLE", "HOP", "CUMULATE")) {
+            AGGREGATES.forEach(call -> constructs.add(
+                    new Construct(function + ": " + call, formatWindow(function, call), List.of("2", "100"))));
+        }
+        constructs.add(new Construct(
+                "top-N of HOP",
+                "SELECT * FROM (" + formatWindow("HOP", "SUM(quantity)")
+                        + ") QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY x DESC) <= 10",
+                List.of("2", "100")));
+        constructs.add(new Construct(
+                "OVER on TUMBLE",
+                "SELECT MAX(x) OVER (PARTITION BY symbol ORDER BY window_time ROWS %s PRECEDING) FROM ("
+                        + formatWindow("TUMBLE", "SUM(quantity)").formatted("0.1") + ")",
+                List.of("10", "1000")));
+        return constructs;
+    }
+
+    private static Construct createOver(String name, String call, String frame, String... sizes) {
+        return new Construct(
+                name,
+                "SELECT %s OVER (PARTITION BY symbol ORDER BY trade_time %s) FROM trades".formatted(call, frame),
+                List.of(sizes));
+    }
+
+    private static String formatWindow(String function, String call) {
+        return """
+                SELECT symbol, window_start, window_end, window_time, %s AS x
+                FROM %s(TABLE trades, DESCRIPTOR(trade_time), %s INTERVAL '%%s' SECOND)
+                GROUP BY symbol, window_start, window_end, window_time""".formatted(call, function, function.equals("TUMBLE") ? "" : "INTERVAL '1' SECOND,");
+    }
+
+    private static String listEvenNumbers(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> Integer.toString(2 * index))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static ReferenceRows createSymbols() {
+        Map<List<Object>, List<Object>> rows = new LinkedHashMap<>();
+        IntStream.range(0, SYMBOL_COUNT)
+                .forEach(index -> rows.put(List.of("S" + index), List.of("S" + index, "Energy", "Oil")));
+        return new ReferenceRows(rows);
+    }
+
+    private void printCosts(Construct construct) {
+        StringJoiner row = new StringJoiner(" | ", "| ", " |").add("`" + construct.name() + "`");
+        for (String size : construct.sizes()) {
+            LogicalPlan plan = QueryTranslator.translateQuery(
+                    SqlText.of(construct.template().formatted(size)), tables);
+            // The large input runs first, and warms up the code for the small one.
+            long largeNanos = measureRowNanos(plan, LARGE_BATCH_COUNT);
+            row.add(Long.toString(measureRowNanos(plan, SMALL_BATCH_COUNT))).add(Long.toString(largeNanos));
+        }
+        System.out.println(row);
+    }
+
+    private long measureRowNanos(LogicalPlan plan, int batchCount) {
+        long bestNanos = Long.MAX_VALUE;
+        for (int run = 0; run < RUN_COUNT; run++) {
+            LocalDataflow dataflow = new LocalDataflow(plan, Long.MIN_VALUE, referenceRows);
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            for (int batch = 0; batch < batchCount; batch++) {
+                if (dataflow.runStep(trades.prepareBatch(batch), trades).stream()
+                        .anyMatch(chunk -> chunk.output() == StandingQuery.ERROR_OUTPUT)) {
+                    throw new IllegalStateException("an evaluation error removed rows of " + plan);
+                }
+            }
+            bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
+        }
+        return bestNanos / batchCount / Vector.BATCH_CAPACITY;
+    }
+
+    /** One batch per step of uniformly random trades. The cost of drawing them is part of every result. */
+    private static final class Trades implements TaskGraph.SourceRows {
+        private final SplittableRandom random = new SplittableRandom(1);
+        private final Vector[] columns;
+        private int pendingRowCount;
+
+        Trades(StreamTable table) {
+            columns = new RowChunk(table).getColumns();
+            for (Vector column : columns) {
+                column.reset(Vector.BATCH_CAPACITY);
+                IntStream.range(0, SYMBOL_COUNT)
+                        .forEach(code -> column.getDictionary().intern("S" + code));
+            }
+        }
+
+        Step prepareBatch(int batchIndex) {
+            long firstId = (long) batchIndex * Vector.BATCH_CAPACITY;
+            for (int row = 0; row < Vector.BATCH_CAPACITY; row++) {
+                long id = firstId + row;
+                columns[0].getWords()[row] = id;
+                columns[1].getWords()[row] = random.nextInt(SYMBOL_COUNT);
+                columns[2].getWords()[row] = 1_000_000L + random.nextInt(1 << 14);
+                columns[3].getWords()[row] = random.nextInt(1 << 10);
+                columns[4].getWords()[row] = random.nextInt(8);
+                columns[5].getWords()[row] = random.nextInt(2);
+                columns[6].getWords()[row] = id * ROW_INTERVAL_NANOS;
+                columns[7].getWords()[row] = id;
+            }
+            pendingRowCount = Vector.BATCH_CAPACITY;
+            return new Step(
+                    Position.atTime(firstId * ROW_INTERVAL_NANOS),
+                    Position.atTime((firstId + pendingRowCount) * ROW_INTERVAL_NANOS),
+                    false);
+        }
+
+        @Override
+        public int loadBatch() {
+            int rowCount = pendingRowCount;
+            pendingRowCount = 0;
+            return rowCount;
+        }
+
+        @Override
+        public Vector getColumn(int index) {
+            return columns[index];
+        }
+    }
+}
