@@ -130,6 +130,7 @@ final class BenchmarkRun {
                 sampler.getCheckpoints(),
                 sampler.getMaxSnapshotMillis(),
                 sampler.countGenerations(),
+                sampler.getPlanVersion(),
                 processes.readWorkerPeakMebibytes());
         Instant finalWatermark = generator.getEnd().plus(FINAL_ADVANCE);
         cluster.advanceWatermark(settings.workload().stream(), finalWatermark);

@@ -24,11 +24,13 @@ record Measurements(
         List<Sampler.CheckpointCost> checkpoints,
         long maxSnapshotMillis,
         long generationCount,
+        int planVersion,
         List<Long> workerPeakMebibytes) {
     void addFigures(Report report) {
         SampleInterval interval = new SampleInterval(samples.getFirst(), samples.getLast());
         addThroughput(report.addSection("throughput"), interval);
         addCost(report.addSection("cost"), interval);
+        addBalance(report.addSection("balance"), interval);
         addCheckpoints(report.addSection("checkpoints"));
         addLag(report.addSection("lag"));
         latency.ifPresent(summary -> addLatency(report.addSection("latency"), summary));
@@ -84,6 +86,17 @@ record Measurements(
                 "consumer_cores", interval.computeRate(sample -> sample.cpu().consumer()));
         section.addInteger("exchange_bytes_per_second", interval.computeRate(sample ->
                 (double) sample.counters().exchangeBytes()));
+    }
+
+    private void addBalance(Report.Section section, SampleInterval interval) {
+        DoubleSummaryStatistics rates = interval.last().computedRowsByTask().keySet().stream()
+                .mapToDouble(task -> interval.computeRate(sample ->
+                        sample.computedRowsByTask().getOrDefault(task, 0L).doubleValue()))
+                .summaryStatistics();
+        section.addValue("tasks", rates.getCount());
+        section.addValue("plan_changes", planVersion);
+        section.addInteger("computed_rows_per_second", rates.getSum());
+        section.addDecimal("busiest_task_rows_over_mean", rates.getMax() / rates.getAverage());
     }
 
     private void addCheckpoints(Report.Section section) {

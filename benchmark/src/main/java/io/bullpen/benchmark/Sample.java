@@ -2,6 +2,7 @@ package io.bullpen.benchmark;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
 
 /**
  * The cumulative counters of a run at one moment.
@@ -9,7 +10,15 @@ import java.util.Arrays;
  * @param committedTime the event time below which the output of every query is committed
  */
 record Sample(
-        Instant time, Cpu cpu, long sentRecordCount, long readRecordCount, Instant committedTime, Counters counters) {
+        Instant time,
+        Cpu cpu,
+        long sentRecordCount,
+        long readRecordCount,
+        Instant committedTime,
+        Counters counters,
+        Map<TaskId, Long> computedRowsByTask) {
+    /** A task of one generation. */
+    record TaskId(int dataflow, int generation, int index) {}
     /** CPU seconds. {@code driver} is this whole process, and includes {@code consumer}. */
     record Cpu(double[] workers, double coordinators, double brokers, double driver, double consumer) {
         double sumEngineSeconds() {

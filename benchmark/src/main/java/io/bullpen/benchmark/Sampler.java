@@ -21,11 +21,11 @@ final class Sampler {
     private final Map<String, CheckpointCost> checkpointsByTime = new LinkedHashMap<>();
     // These keep the last report of each process, task and partition, because a failure resets or hides them.
     private final Map<ProcessHandle, Duration> cpuTimes = new HashMap<>();
-    private final Map<TaskId, Sample.Counters> taskCounters = new HashMap<>();
+    private final Map<Sample.TaskId, Sample.Counters> taskCounters = new HashMap<>();
+    private final Map<Sample.TaskId, Long> computedRowsByTask = new HashMap<>();
     private final Map<Integer, Long> readOffsets = new HashMap<>();
     private long maxSnapshotMillis;
-
-    private record TaskId(int dataflow, int generation, int index) {}
+    private int planVersion;
 
     record CheckpointCost(long durationMillis, long byteCount) {}
 
@@ -44,7 +44,14 @@ final class Sampler {
                 consumerCpuSeconds);
         // Read first, so that the counters are complete in the sample that shows the end of the output.
         Instant committedTime = readCommittedTime();
-        samples.add(new Sample(time, cpu, sentRecordCount, readRecordCount(), committedTime, readCounters()));
+        samples.add(new Sample(
+                time,
+                cpu,
+                sentRecordCount,
+                readRecordCount(),
+                committedTime,
+                readCounters(),
+                Map.copyOf(computedRowsByTask)));
         return samples.getLast();
     }
 
@@ -58,6 +65,10 @@ final class Sampler {
 
     long getMaxSnapshotMillis() {
         return maxSnapshotMillis;
+    }
+
+    int getPlanVersion() {
+        return planVersion;
     }
 
     /** Returns 1 if all queries shared one dataflow and it never recovered. */
@@ -97,8 +108,11 @@ final class Sampler {
 
     private Sample.Counters readCounters() throws SQLException {
         cluster.visitRows("SHOW TASKS", row -> {
+            var task = new Sample.TaskId(row.getInt("dataflow"), row.getInt("generation"), row.getInt("task"));
+            computedRowsByTask.put(task, row.getLong("computed_rows"));
+            planVersion = Math.max(planVersion, row.getInt("plan_version"));
             taskCounters.put(
-                    new TaskId(row.getInt("dataflow"), row.getInt("generation"), row.getInt("task")),
+                    task,
                     new Sample.Counters(
                             row.getLong("output_rows"), row.getLong("output_bytes"), row.getLong("exchange_bytes")));
             maxSnapshotMillis = Math.max(maxSnapshotMillis, row.getLong("max_snapshot_millis"));

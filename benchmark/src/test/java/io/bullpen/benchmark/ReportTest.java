@@ -50,6 +50,11 @@ class ReportTest {
                 .containsExactly("conditions", "correctness");
     }
 
+    @Test
+    void comparesTheBusiestTaskWithTheMean() {
+        assertThat(buildReport(List.of()).formatText()).containsPattern("busiest task rows over mean +1.50");
+    }
+
     private static Report buildReport(List<String> differences) {
         List<Sample> samples = List.of(
                 new Sample(
@@ -58,16 +63,18 @@ class ReportTest {
                         120,
                         100,
                         Instant.MIN,
-                        Sample.Counters.ZERO),
+                        Sample.Counters.ZERO,
+                        Map.of()),
                 new Sample(
                         Instant.ofEpochSecond(15),
                         new Sample.Cpu(new double[] {8, 10}, 3, 9, 4, 1),
                         1150,
                         1100,
                         Instant.MIN,
-                        new Sample.Counters(2500, 0, 0)));
+                        new Sample.Counters(2500, 0, 0),
+                        Map.of(new Sample.TaskId(1, 1, 0), 300L, new Sample.TaskId(1, 1, 1), 100L)));
         var measurements = new Measurements(
-                Duration.ZERO, samples, recordLatencies().summarizeLatency(), 0, List.of(), 0, 1, List.of());
+                Duration.ZERO, samples, recordLatencies().summarizeLatency(), 0, List.of(), 0, 1, 0, List.of());
         var verification = new VerificationReport(new TreeMap<>(Map.of("rare", 1L)), 1, 0, 0, 0, null, differences);
         return Benchmark.buildReport(Map.of("workers", 2), verification, measurements);
     }

@@ -125,15 +125,15 @@ final class SlicePlanner {
     private boolean benefitsFromSplit(PhysicalNode node) {
         return getConsumers(node.id()).stream().anyMatch(consumer -> switch (consumer.operator()) {
             case PhysicalOperator.PaneAggregate _ -> true;
-            case PhysicalOperator.Over over -> canSplitKeys(over);
+            case PhysicalOperator.Over over -> canSplitKeys(over.calls());
             case Exchange _ -> false;
             default -> benefitsFromSplit(consumer);
         });
     }
 
-    private static boolean canSplitKeys(PhysicalOperator.Over over) {
-        return findObstacle(over.calls()).isEmpty()
-                && over.calls().stream()
+    static boolean canSplitKeys(List<PhysicalOperator.StartedCall> calls) {
+        return findObstacle(calls).isEmpty()
+                && calls.stream()
                         .map(started -> started.call().frame())
                         .allMatch(frame -> frame.preceding() == Frame.UNBOUNDED
                                 || (frame.unit() == Frame.Unit.ROWS && frame.preceding() < MAX_SPLIT_FRAME_ROWS));
@@ -143,7 +143,7 @@ final class SlicePlanner {
         for (PhysicalNode node : getConsumers(input.id())) {
             switch (node.operator()) {
                 case PhysicalOperator.Over over -> {
-                    if (rows.acceptsOver() && (rows.slicing().column() == null || canSplitKeys(over))) {
+                    if (rows.acceptsOver() && (rows.slicing().column() == null || canSplitKeys(over.calls()))) {
                         addSliced(node, new SlicedRows(rows.slicing(), over.placement(), false));
                     } else {
                         addAfterExchange(

@@ -145,6 +145,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                         Leader elected = new Leader(environment, newTerm, writer);
                         elected.start();
                         leader = elected;
+                        new PlanAdapter(this, elected.getSamples(), newTerm).start();
                         new TopicMonitor(this, environment.log(), newTerm).start();
                         new QueryCollector(this, newTerm).start();
                     });

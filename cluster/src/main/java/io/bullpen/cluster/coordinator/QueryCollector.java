@@ -3,11 +3,8 @@ package io.bullpen.cluster.coordinator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.environment.Scope;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -39,17 +36,8 @@ final class QueryCollector {
     }
 
     private List<CatalogChange> listRemovals(Catalog catalog) {
-        Map<Integer, Long> checkpointTimes = new HashMap<>();
-        for (ClusterStatus.WorkerStatus worker : control.getStatus().workers()) {
-            for (TaskStatus task : worker.tasks()) {
-                if (task.lastCheckpoint() != null) {
-                    checkpointTimes.merge(
-                            task.dataflowId(), task.lastCheckpoint().timeNanos(), Math::max);
-                }
-            }
-        }
-        Predicate<QueryEntry> finished =
-                entry -> entry.endNanos() <= checkpointTimes.getOrDefault(entry.dataflowId(), Long.MIN_VALUE);
+        ClusterStatus status = control.getStatus();
+        Predicate<QueryEntry> finished = entry -> entry.endNanos() <= status.getCheckpointNanos(entry.dataflowId());
         Set<String> topicsInUse = catalog.queries().values().stream()
                 .filter(finished.negate())
                 .map(QueryEntry::topic)

@@ -28,11 +28,12 @@ public final class Scenario {
     private final SimulatedClient client;
 
     /** What a successful run did. Equal seeds give equal summaries. */
-    public record Summary(long faultCount, long generationCount, long rowCount, long eventCount) {
+    public record Summary(long faultCount, long generationCount, long planChangeCount, long rowCount, long eventCount) {
         public Summary add(Summary other) {
             return new Summary(
                     faultCount + other.faultCount,
                     generationCount + other.generationCount,
+                    planChangeCount + other.planChangeCount,
                     rowCount + other.rowCount,
                     eventCount + other.eventCount);
         }
@@ -80,6 +81,7 @@ public final class Scenario {
         int faultCount = random.nextInt(12);
         scheduleRandomly(faultCount, this::injectFault);
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
+        scheduleRandomly(random.nextInt(5), client::changePlans);
         simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
 
         cluster.listNodes().forEach(cluster::restartNode);
@@ -90,7 +92,10 @@ public final class Scenario {
         long generationCount = catalog.dataflows().values().stream()
                 .mapToLong(dataflow -> dataflow.proposeGeneration().number() - 1)
                 .sum();
-        return new Summary(faultCount, generationCount, report.rowCount(), simulator.getEventCount());
+        long planChangeCount = catalog.plans().values().stream()
+                .mapToLong(plan -> plan.getLatest().number())
+                .sum();
+        return new Summary(faultCount, generationCount, planChangeCount, report.rowCount(), simulator.getEventCount());
     }
 
     private void scheduleRandomly(int count, Runnable action) {

@@ -2,9 +2,11 @@ package io.bullpen.faults.simulation;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.PlanAdapter;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
+import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.simulation.Simulator;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Issues random statements, and remembers what the cluster has acknowledged. */
@@ -58,8 +61,7 @@ final class SimulatedClient {
         simulator.awaitResult(
                 cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
         simulator.awaitResult(reloadReferenceTable());
-        simulator.awaitResult(
-                cluster.executeStatement("CREATE QUERY permanent" + drawOptions() + " AS " + drawQuery()));
+        simulator.awaitResult(cluster.executeStatement(drawCreation("permanent", drawQuery())));
     }
 
     void issueStatement() {
@@ -82,9 +84,7 @@ final class SimulatedClient {
         } else {
             String name = "query_" + queryCount++;
             String query = drawQuery();
-            expectAnswer(
-                    cluster.executeStatement("CREATE QUERY " + name + drawOptions() + " AS " + query),
-                    () -> droppableQueries.put(name, query));
+            expectAnswer(cluster.executeStatement(drawCreation(name, query)), () -> droppableQueries.put(name, query));
         }
     }
 
@@ -94,6 +94,21 @@ final class SimulatedClient {
                 .replace('T', ' ')
                 .replace("Z", "");
         return cluster.executeStatement("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '" + time + "' FORCE");
+    }
+
+    /** Splits random keys in every dataflow. The feed has too few rows for the coordinator to decide that. */
+    void changePlans() {
+        List<KeySplit.SplitKey> keys = IntStream.range(0, SimulatedFeed.KEY_COUNT)
+                .filter(key -> random.nextInt(key + 2) == 0)
+                .mapToObj(key -> new KeySplit.SplitKey("k" + key, random.nextDouble(0.01, 0.5)))
+                .toList();
+        List<KeySplit> splits = keys.isEmpty() ? List.of() : List.of(new KeySplit("name", keys));
+        cluster.findLeader()
+                .ifPresent(leader -> leader.getCatalog()
+                        .dataflows()
+                        .keySet()
+                        .forEach(dataflowId ->
+                                expectAnswer(PlanAdapter.recordSplits(leader, dataflowId, splits), () -> {})));
     }
 
     void checkAcknowledgedStatements(Catalog catalog) {
@@ -111,9 +126,15 @@ final class SimulatedClient {
         return QUERIES.get(random.nextInt(QUERIES.size()));
     }
 
-    private String drawOptions() {
-        return " WITH ('start' = '%s', 'partitions' = '%d')"
-                .formatted(random.nextInt(5) == 0 ? "earliest" : "latest", random.nextInt(1, 4));
+    private String drawCreation(String name, String query) {
+        String partitioning = !query.contains("GROUP BY") && random.nextInt(3) == 0 ? "time" : "auto";
+        return "CREATE QUERY %s WITH ('start' = '%s', 'partitions' = '%d', 'partitioning' = '%s') AS %s"
+                .formatted(
+                        name,
+                        random.nextInt(5) == 0 ? "earliest" : "latest",
+                        random.nextInt(1, 4),
+                        partitioning,
+                        query);
     }
 
     private CompletableFuture<?> reloadReferenceTable() {

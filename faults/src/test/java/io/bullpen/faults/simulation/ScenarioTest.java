@@ -22,6 +22,7 @@ class ScenarioTest {
                 .orElseThrow();
 
         assertThat(total.generationCount()).isGreaterThan(300);
+        assertThat(total.planChangeCount()).isGreaterThan(150);
         assertThat(total.rowCount()).isGreaterThan(30_000);
     }
 

@@ -123,6 +123,11 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addText("worker", Row::worker)
                 .addInteger("dataflow", row -> row.task().dataflowId())
                 .addInteger("generation", row -> row.task().generation())
+                .addInteger(
+                        "plan_version",
+                        row -> catalog.getPlan(row.task().dataflowId())
+                                .getLatest()
+                                .number())
                 .addInteger("task", row -> row.task().taskIndex())
                 .addTime("committed_time", row -> row.task().committedNanos());
         for (TaskMetric metric : TaskMetric.values()) {

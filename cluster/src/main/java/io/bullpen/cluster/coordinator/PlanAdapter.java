@@ -1,0 +1,123 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.PlanEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.Column;
+import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.planner.KeySplitChooser;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records a new plan version for a dataflow when its recent frequent keys call for other key splits. */
+public final class PlanAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
+    private static final int POLL_MILLIS = 250;
+
+    private final ClusterControl control;
+    private final SampleCollector samples;
+    private final Scope term;
+    private final Map<Integer, List<String>> routingColumnsByQueryId = new HashMap<>();
+
+    PlanAdapter(ClusterControl control, SampleCollector samples, Scope term) {
+        this.control = control;
+        this.samples = samples;
+        this.term = term;
+    }
+
+    void start() {
+        term.repeatWithDelay(POLL_MILLIS, this::adaptNextDataflow);
+    }
+
+    private CompletableFuture<?> adaptNextDataflow() {
+        Catalog catalog = control.getCatalog();
+        routingColumnsByQueryId.keySet().retainAll(catalog.queries().keySet());
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            List<KeySplit> current =
+                    catalog.getPlan(dataflow.id()).getLatest().choices().keySplits();
+            List<KeySplit> chosen = chooseSplits(catalog, dataflow, current);
+            if (!chosen.equals(current)) {
+                return recordSplits(control, dataflow.id(), chosen).exceptionally(failure -> {
+                    LOGGER.warn("Dataflow {} keeps its plan version: {}", dataflow.id(), failure.toString());
+                    return catalog;
+                });
+            }
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private List<KeySplit> chooseSplits(Catalog catalog, DataflowEntry dataflow, List<KeySplit> current) {
+        Generation generation = dataflow.generation();
+        if (generation == null || !generation.active() || dataflow.error() != null) {
+            return current;
+        }
+        KeySplitChooser chooser =
+                new KeySplitChooser(generation.tasks().size(), samples.countRecentRows(dataflow.id()));
+        if (!chooser.hasEnoughSamples()) {
+            return current;
+        }
+        Set<List<String>> routings = listRoutings(catalog, dataflow.id());
+        List<Column> columns = catalog.getStream(dataflow.table()).table().columns();
+        Map<String, KeySplit> splitsByColumn = new TreeMap<>();
+        for (int index = 0; index < columns.size(); index++) {
+            String name = columns.get(index).name();
+            if (containsColumn(routings, name)) {
+                KeySplit candidate =
+                        new KeySplit(name, samples.listFrequentValues(dataflow.id(), index, chooser.getMinShare()));
+                KeySplit currentSplit = current.stream()
+                        .filter(split -> split.column().equals(name))
+                        .findFirst()
+                        .orElse(null);
+                chooser.chooseSplit(candidate, currentSplit).ifPresent(split -> splitsByColumn.put(name, split));
+            }
+        }
+        // The planner splits a compound key only if it has a split for each column.
+        routings.removeIf(routing -> !splitsByColumn.keySet().containsAll(routing));
+        return splitsByColumn.values().stream()
+                .filter(split -> containsColumn(routings, split.column()))
+                .toList();
+    }
+
+    private Set<List<String>> listRoutings(Catalog catalog, int dataflowId) {
+        return catalog.listQueries(dataflowId).stream()
+                .filter(entry -> entry.endNanos() == QueryEntry.NO_END)
+                .map(entry -> routingColumnsByQueryId.computeIfAbsent(
+                        entry.query().id(), _ -> KeySplitChooser.listRoutingColumns(entry.query())))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Records a plan version with {@code splits}, from the next possible cut. */
+    public static CompletableFuture<Catalog> recordSplits(
+            ClusterControl control, int dataflowId, List<KeySplit> splits) {
+        ClusterControl.Update update = (catalog, cutNanos) -> {
+            PlanEntry plan = catalog.getPlan(dataflowId);
+            PlanEntry next = plan.withVersion(
+                    cutNanos,
+                    plan.getLatest().choices().withKeySplits(splits),
+                    control.getStatus().getCheckpointNanos(dataflowId));
+            LOGGER.info(
+                    "Plan version {} of dataflow {} splits {} keys",
+                    next.getLatest().number(),
+                    dataflowId,
+                    splits.stream().mapToInt(split -> split.keys().size()).sum());
+            return CompletableFuture.completedFuture(
+                    catalog.dataflows().containsKey(dataflowId) ? List.of(next) : List.of());
+        };
+        return control.updateCatalog(new ClusterControl.Hold.Steps(dataflow -> dataflow.id() == dataflowId), update);
+    }
+
+    private static boolean containsColumn(Set<List<String>> routings, String column) {
+        return routings.stream().anyMatch(routing -> routing.contains(column));
+    }
+}

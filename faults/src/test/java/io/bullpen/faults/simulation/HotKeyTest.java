@@ -1,0 +1,116 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.task.TaskMetric;
+import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.reference.verification.OutputVerifier;
+import io.bullpen.reference.verification.VerificationOptions;
+import io.bullpen.reference.verification.VerificationReport;
+import io.bullpen.simulation.Simulator;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HotKeyTest {
+    private static final int RECORDS_PER_SECOND = 1500;
+
+    private final Simulator simulator = new Simulator(7);
+    private SimulatedCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path spillDirectory) {
+        cluster = new SimulatedCluster(simulator, TaskSettings.forHeap(64 << 20, spillDirectory));
+        cluster.startCoordinator("coordinator");
+        cluster.startWorker("worker-1", 1);
+        cluster.startWorker("worker-2", 7);
+        cluster.getLog().ensureTopic("events", 4);
+        simulator.runFor(2000);
+        simulator.awaitResult(cluster.executeStatement("""
+                CREATE TABLE events (name VARCHAR, amount BIGINT, event_time TIMESTAMP(3) NOT NULL,
+                  WATERMARK FOR event_time AS event_time - INTERVAL '0.1' SECOND)
+                WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json')
+                """));
+        simulator.awaitResult(cluster.executeStatement("""
+                CREATE QUERY averages WITH ('partitioning' = 'key') AS
+                SELECT name, AVG(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 200 PRECEDING) AS v FROM events
+                """));
+    }
+
+    @Test
+    void balancesTasksWhileTheHotKeyAndTheTaskCountChange() {
+        for (String hotKey : List.of("first", "second")) {
+            runFeed(hotKey, 5);
+            assertThat(listSplitKeys()).containsExactly(hotKey);
+
+            long[] before = readComputedRowCounts();
+            runFeed(hotKey, 2);
+            long[] after = readComputedRowCounts();
+            LongSummaryStatistics increase = IntStream.range(0, 8)
+                    .mapToLong(task -> after[task] - before[task])
+                    .summaryStatistics();
+            assertThat(increase.getMax() / increase.getAverage()).isLessThan(1.5);
+        }
+
+        cluster.getProcess("worker-2").kill();
+        runFeed("second", 6);
+        assertThat(listSplitKeys()).isEmpty();
+
+        simulator.runFor(5000);
+        VerificationReport report = OutputVerifier.verifyRecords(
+                new SimulatedStore(cluster.getLog()), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
+        assertThat(report.differences()).isEmpty();
+        assertThat(report.rowCount()).isGreaterThan(18L * RECORDS_PER_SECOND);
+    }
+
+    private void runFeed(String hotKey, int durationSeconds) {
+        RandomGenerator random = simulator.getRandom();
+        for (int index = 0; index < durationSeconds * RECORDS_PER_SECOND; index++) {
+            simulator.schedule(random.nextInt(durationSeconds * 1000), () -> {
+                String row = "{\"name\":\"%s\",\"amount\":%d,\"event_time\":\"%s\"}"
+                        .formatted(
+                                random.nextBoolean() ? hotKey : "k" + random.nextInt(1000),
+                                random.nextInt(1000),
+                                Instant.ofEpochMilli(simulator.getEpochMillis()));
+                cluster.getLog()
+                        .appendRecord(
+                                new LogPartition("events", random.nextInt(4)), null, ByteSlice.ofUtf8(row), Map.of());
+            });
+        }
+        simulator.runFor(durationSeconds * 1000L);
+    }
+
+    private List<String> listSplitKeys() {
+        return getCatalog().plans().values().stream()
+                .flatMap(plan -> plan.getLatest().choices().keySplits().stream())
+                .flatMap(split -> split.keys().stream())
+                .map(KeySplit.SplitKey::text)
+                .toList();
+    }
+
+    private long[] readComputedRowCounts() {
+        return cluster.findLeader().orElseThrow().getStatus().workers().stream()
+                .flatMap(worker -> worker.tasks().stream())
+                .sorted(Comparator.comparingInt(TaskStatus::taskIndex))
+                .mapToLong(task -> task.metrics().get(TaskMetric.COMPUTED_ROWS))
+                .toArray();
+    }
+
+    private Catalog getCatalog() {
+        return cluster.findLeader().orElseThrow().getCatalog();
+    }
+}
