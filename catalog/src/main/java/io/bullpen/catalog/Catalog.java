@@ -66,6 +66,17 @@ public record Catalog(
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
                 case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
                     newReferences.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
+                case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
+                    newStreams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
+                case CatalogChange.CompleteMerge(int primaryId, Merge merge) -> {
+                    DataflowEntry source = Objects.requireNonNull(newDataflows.remove(merge.sourceId()));
+                    newDataflows.computeIfPresent(primaryId, (_, primary) -> primary.withMerge(merge));
+                    newStreams.computeIfPresent(
+                            source.table(), (_, entry) -> entry.withSideOutputs(source.sideOutputRanges()));
+                    newQueries.replaceAll((_, query) -> query.dataflowId() == source.id()
+                            ? query.withDataflow(primaryId, listStartPoints(query))
+                            : query);
+                }
                 case CatalogChange.RemoveTable(String table) -> {
                     newStreams.remove(table);
                     newReferences.remove(table);
@@ -118,14 +129,50 @@ public record Catalog(
         NavigableSet<Long> times = new TreeSet<>();
         for (QueryEntry entry : entries) {
             times.add(entry.query().startNanos());
+            times.add(entry.outputStartNanos());
             times.add(entry.endNanos());
         }
+        listMerges(dataflowId).forEach(merge -> times.add(merge.timeNanos()));
         for (ReferenceEntry table :
                 listJoinedTables(entries.stream().map(QueryEntry::query).toList())) {
             table.changes().forEach(change -> times.add(change.timeNanos()));
         }
         getPlan(dataflowId).versions().forEach(plan -> times.add(plan.startNanos()));
         return times;
+    }
+
+    /** Returns the time of the pending merge that a dataflow must not pass, or {@code Long.MAX_VALUE}. */
+    public long findStopNanos(int dataflowId) {
+        return dataflows.values().stream()
+                .flatMap(dataflow -> dataflow.merges().stream()
+                        .filter(merge -> dataflow.id() == dataflowId || merge.sourceId() == dataflowId))
+                .filter(Merge::isPending)
+                .mapToLong(Merge::timeNanos)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    public List<Merge> listMerges(int dataflowId) {
+        DataflowEntry dataflow = dataflows.get(dataflowId);
+        return dataflow == null ? List.of() : dataflow.merges();
+    }
+
+    /** Returns the queries in the plan of a dataflow at {@code timeNanos}. A merged query enters it at its merge. */
+    public List<StandingQuery> listRunningQueries(int dataflowId, long timeNanos) {
+        List<Integer> laterCohorts = listMerges(dataflowId).stream()
+                .filter(merge -> merge.timeNanos() > timeNanos)
+                .map(Merge::sourceId)
+                .toList();
+        return listQueries(dataflowId).stream()
+                .filter(entry -> entry.runsAt(timeNanos)
+                        && !laterCohorts.contains(entry.query().cohort()))
+                .map(QueryEntry::query)
+                .toList();
+    }
+
+    /** Returns points no later than the first rows of {@code query}. A partition without one begins at offset 0. */
+    public List<SourcePoint> listStartPoints(QueryEntry query) {
+        DataflowEntry dataflow = dataflows.get(query.dataflowId());
+        return query.startPoints().isEmpty() && dataflow != null ? dataflow.startPoints() : query.startPoints();
     }
 
     public List<QueryEntry> listQueries(int dataflowId) {

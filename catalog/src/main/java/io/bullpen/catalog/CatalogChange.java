@@ -11,12 +11,20 @@ public sealed interface CatalogChange
                 DataflowEntry,
                 PlanEntry,
                 CatalogChange.AdvanceWatermarks,
+                CatalogChange.AddMark,
+                CatalogChange.CompleteMerge,
                 CatalogChange.ChangeReference,
                 CatalogChange.RemoveTable,
                 CatalogChange.RemoveQuery,
                 CatalogChange.RemoveDataflow {
     /** Appends to {@link StreamEntry#advances}. */
     record AdvanceWatermarks(String table, List<SourcePoint> points) implements CatalogChange {}
+
+    /** Adds to {@link StreamEntry#marks}. {@code startOffsets} are the first retained offsets, by partition. */
+    record AddMark(String table, ReplayMark mark, List<Long> startOffsets) implements CatalogChange {}
+
+    /** Removes the source dataflow of {@code merge}, and moves its queries to the dataflow {@code primaryId}. */
+    record CompleteMerge(int primaryId, Merge merge) implements CatalogChange {}
 
     /** Appends to {@link ReferenceEntry#changes}. */
     record ChangeReference(String table, ReferenceEntry.Change change) implements CatalogChange {}

@@ -2,8 +2,10 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param startPoints where reading begins; a partition without a point begins at offset 0
  * @param sideOutputRanges by partition, the offsets whose late and rejected records this dataflow commits; a
  *     partition without a range is covered whole if {@code primary}, and otherwise not at all
- * @param primary true for the dataflow that new queries on the table join, and false for one that reads history
+ * @param primary true for the dataflow that new queries on the table join, and false for a catch-up dataflow
+ * @param merges the catch-up dataflows whose queries this dataflow is taking over
  * @param generation null until the coordinator first assigns the dataflow to workers
  * @param error why the dataflow has stopped permanently, or null
  */
@@ -24,11 +27,19 @@ public record DataflowEntry(
         List<SourcePoint> startPoints,
         Map<Integer, OffsetRange> sideOutputRanges,
         boolean primary,
+        List<Merge> merges,
         @Nullable Generation generation,
         @Nullable String error)
         implements CatalogChange {
+
+    /** Returns the {@link StandingQuery#cohort} of the queries that start in this dataflow. */
+    public int getCohort() {
+        return primary ? StandingQuery.PRIMARY_COHORT : id;
+    }
+
     public DataflowEntry withGeneration(Generation newGeneration) {
-        return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, newGeneration, error);
+        return new DataflowEntry(
+                id, table, startNanos, startPoints, sideOutputRanges, primary, merges, newGeneration, error);
     }
 
     /** Returns the successor of the current generation, not yet active. */
@@ -41,6 +52,23 @@ public record DataflowEntry(
     }
 
     public DataflowEntry withError(String newError) {
-        return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, generation, newError);
+        return new DataflowEntry(
+                id, table, startNanos, startPoints, sideOutputRanges, primary, merges, generation, newError);
+    }
+
+    /** Returns this entry with {@code merge} instead of any other merge of the same source. */
+    public DataflowEntry withMerge(Merge merge) {
+        return withMerges(Stream.concat(withoutMerge(merge.sourceId()).merges.stream(), Stream.of(merge))
+                .toList());
+    }
+
+    public DataflowEntry withoutMerge(int sourceId) {
+        return withMerges(
+                merges.stream().filter(merge -> merge.sourceId() != sourceId).toList());
+    }
+
+    private DataflowEntry withMerges(List<Merge> newMerges) {
+        return new DataflowEntry(
+                id, table, startNanos, startPoints, sideOutputRanges, primary, newMerges, generation, error);
     }
 }

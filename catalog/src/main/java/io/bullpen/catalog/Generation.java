@@ -36,9 +36,9 @@ public record Generation(int number, boolean active, List<TaskSlot> tasks, Recov
         public long computeEarliestCutNanos() {
             long stateNanos = checkpoint.taskStates().isEmpty()
                     ? Long.MIN_VALUE
-                    : checkpoint.position().timeNanos() + 1;
+                    : checkpoint.position().roundUpToTime();
             return outputs.stream()
-                    .mapToLong(output -> output.position().timeNanos() + 1)
+                    .mapToLong(output -> output.position().roundUpToTime())
                     .reduce(stateNanos, Math::max);
         }
     }

@@ -2,6 +2,7 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionScanner;
@@ -17,10 +18,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -62,8 +67,7 @@ public final class PositionLog {
         Map<String, ByteSlice> latestByKey = new TreeMap<>();
         String keyPrefix = dataflowId + "/";
         Consumer<RecordCursor> visitor = record -> {
-            String key =
-                    Objects.requireNonNullElse(record.getKey(), ByteSlice.EMPTY).decodeUtf8();
+            String key = decodeKey(record);
             ByteWriter value = new ByteWriter();
             if (key.startsWith(keyPrefix) && StoredFormat.POSITION.decodeRecord(record, value)) {
                 latestByKey.put(key, value.toSlice());
@@ -78,6 +82,36 @@ public final class PositionLog {
                             .toList();
                     return computeRecovery(generation, committed, queries);
                 });
+    }
+
+    /** Returns the keys that have a value, by dataflow ID. */
+    public static CompletableFuture<SortedMap<Integer, List<String>>> listKeys(LogService log, Namespace namespace) {
+        Set<String> keys = new TreeSet<>();
+        Consumer<RecordCursor> visitor = record -> {
+            if (record.getValue() == null) {
+                keys.remove(decodeKey(record));
+            } else {
+                keys.add(decodeKey(record));
+            }
+        };
+        return PartitionScanner.scanAll(log, Runnable::run, namespace.getPositionPartition(), visitor)
+                .thenApply(_ -> keys.stream()
+                        .filter(key -> key.matches("\\d{1,9}/.*"))
+                        .collect(Collectors.groupingBy(
+                                key -> Integer.valueOf(key.substring(0, key.indexOf('/'))),
+                                TreeMap::new,
+                                Collectors.toList())));
+    }
+
+    /** Returns the records that make compaction delete {@code keys}. */
+    public static RecordChunk encodeTombstones(Namespace namespace, List<String> keys) {
+        ByteWriter records = new ByteWriter();
+        keys.forEach(key -> EncodedRecords.appendRecord(records, ByteSlice.ofUtf8(key), null));
+        return new RecordChunk(namespace.getPositionPartition(), records.toSlice());
+    }
+
+    private static String decodeKey(RecordCursor record) {
+        return Objects.requireNonNullElse(record.getKey(), ByteSlice.EMPTY).decodeUtf8();
     }
 
     private static Generation.Recovery computeRecovery(

@@ -1,13 +1,20 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
+import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A query in the catalog. It is in its dataflow's plan from its start time to {@code endNanos}.
+ * One version of a query. It is in its dataflow's plan from its start time to {@code endNanos}. Replacing or resuming
+ * a query adds a version with the same topic.
  *
- * @param endNanos the cut at which it is dropped or replaced, or {@link #NO_END}
+ * @param endNanos the cut at which it is dropped, replaced or suspended, or {@link #NO_END}
  * @param options the {@code WITH} clause as written
+ * @param outputStartNanos the event time below which it only builds state, because its predecessor has the output
+ * @param startPoints for each partition, a point no later than its first row; empty for those of its dataflow
+ * @param suspension why it has ended without a successor although it was not dropped, or null
  */
 public record QueryEntry(
         StandingQuery query,
@@ -16,11 +23,73 @@ public record QueryEntry(
         String topic,
         String sql,
         String owner,
-        SortedMap<String, String> options)
+        SortedMap<String, String> options,
+        QueryLimits limits,
+        long outputStartNanos,
+        List<SourcePoint> startPoints,
+        @Nullable String suspension)
         implements CatalogChange {
     public static final long NO_END = Long.MAX_VALUE;
 
+    /** Creates a first version with the default limits. */
+    public QueryEntry(
+            StandingQuery query,
+            int dataflowId,
+            long endNanos,
+            String topic,
+            String sql,
+            String owner,
+            SortedMap<String, String> options) {
+        this(
+                query,
+                dataflowId,
+                endNanos,
+                topic,
+                sql,
+                owner,
+                options,
+                QueryLimits.DEFAULT,
+                query.startNanos(),
+                List.of(),
+                null);
+    }
+
+    /** Returns true if this version is neither dropped nor succeeded by another. */
+    public boolean isCurrent() {
+        return endNanos == NO_END || suspension != null;
+    }
+
     public boolean runsAt(long timeNanos) {
         return query.startNanos() <= timeNanos && timeNanos < endNanos;
+    }
+
+    public QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {
+        return new QueryEntry(
+                query,
+                dataflowId,
+                newEndNanos,
+                topic,
+                sql,
+                owner,
+                options,
+                limits,
+                outputStartNanos,
+                startPoints,
+                newSuspension);
+    }
+
+    QueryEntry withDataflow(int newDataflowId, List<SourcePoint> newStartPoints) {
+        return new QueryEntry(
+                query,
+                newDataflowId,
+                endNanos,
+                topic,
+                sql,
+                owner,
+                options,
+                limits,
+                outputStartNanos,
+                newStartPoints,
+                suspension);
     }
 }

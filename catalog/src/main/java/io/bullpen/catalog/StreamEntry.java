@@ -5,24 +5,45 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream table and the stored input that affects its watermarks.
  *
- * @param advances watermarks raised without data, including those with which new partitions joined, in recorded order
+ * @param idleTimeoutNanos the value of {@code 'idle-timeout'}, or null if it is off
+ * @param advances watermarks raised without data, including those with which new partitions joined; one per offset
  * @param committedSideOutputs by partition, the offsets whose side outputs were committed by removed dataflows
+ * @param marks where reading can begin with a known watermark
  */
 public record StreamEntry(
         StreamTable table,
+        @Nullable Long idleTimeoutNanos,
         String topicId,
         int partitionCount,
         List<SourcePoint> advances,
-        Map<Integer, List<OffsetRange>> committedSideOutputs)
+        Map<Integer, List<OffsetRange>> committedSideOutputs,
+        List<ReplayMark> marks)
         implements CatalogChange {
+
+    private record Location(int partition, long offset) {}
+
+    /** Creates an entry without an idle timeout or marks. */
+    public StreamEntry(
+            StreamTable table,
+            String topicId,
+            int partitionCount,
+            List<SourcePoint> advances,
+            Map<Integer, List<OffsetRange>> committedSideOutputs) {
+        this(table, null, topicId, partitionCount, advances, committedSideOutputs, List.of());
+    }
+
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
     public int getReaderTask(int partition, int taskCount) {
         SourcePartitioning partitioning = table.partitioning();
@@ -30,8 +51,17 @@ public record StreamEntry(
         return KeyGroups.getOwner(KeyGroups.getFirst(partition % count, count), taskCount);
     }
 
+    /** Returns the watermark before the offset of {@code point}, including the advances recorded up to there. */
+    public long computeWatermark(SourcePoint point) {
+        return advances.stream()
+                .filter(advance -> advance.partition() == point.partition() && advance.offset() <= point.offset())
+                .mapToLong(SourcePoint::watermarkNanos)
+                .reduce(point.watermarkNanos(), Math::max);
+    }
+
     public StreamEntry withPartitionCount(int newPartitionCount) {
-        return new StreamEntry(table, topicId, newPartitionCount, advances, committedSideOutputs);
+        return new StreamEntry(
+                table, idleTimeoutNanos, topicId, newPartitionCount, advances, committedSideOutputs, marks);
     }
 
     /** Returns this entry with the side outputs that the stopped dataflow {@code removed} has committed. */
@@ -40,21 +70,56 @@ public record StreamEntry(
         removed.startPoints().forEach(point -> startOffsets.put(point.partition(), point.offset()));
         removed.sideOutputRanges()
                 .forEach((partition, range) -> startOffsets.merge(partition, range.start(), Math::max));
-        Map<Integer, List<OffsetRange>> merged = new TreeMap<>(committedSideOutputs);
+        Map<Integer, OffsetRange> ranges = new TreeMap<>();
         removed.proposeGeneration()
                 .recovery()
                 .sideOutputOffsets()
-                .forEach((partition, endOffset) -> merged.merge(
-                        partition,
-                        List.of(new OffsetRange(startOffsets.getOrDefault(partition, 0L), endOffset)),
-                        (earlier, added) ->
-                                Stream.concat(earlier.stream(), added.stream()).toList()));
-        return new StreamEntry(table, topicId, partitionCount, advances, merged);
+                .forEach((partition, endOffset) ->
+                        ranges.put(partition, new OffsetRange(startOffsets.getOrDefault(partition, 0L), endOffset)));
+        return withSideOutputs(ranges);
     }
 
+    StreamEntry withSideOutputs(Map<Integer, OffsetRange> ranges) {
+        Map<Integer, List<OffsetRange>> merged = new TreeMap<>(committedSideOutputs);
+        ranges.forEach((partition, range) -> merged.merge(
+                partition,
+                List.of(range),
+                (earlier, added) -> Stream.concat(earlier.stream(), added.stream())
+                        .distinct()
+                        .toList()));
+        return new StreamEntry(table, idleTimeoutNanos, topicId, partitionCount, advances, merged, marks);
+    }
+
+    /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points) {
-        List<SourcePoint> all =
-                Stream.concat(advances.stream(), points.stream()).toList();
-        return new StreamEntry(table, topicId, partitionCount, all, committedSideOutputs);
+        List<SourcePoint> all = retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
+        return new StreamEntry(table, idleTimeoutNanos, topicId, partitionCount, all, committedSideOutputs, marks);
+    }
+
+    /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
+    StreamEntry withMark(ReplayMark mark, List<Long> startOffsets) {
+        Predicate<SourcePoint> expired = point -> point.offset() < startOffsets.get(point.partition());
+        Predicate<SourcePoint> needed = point -> point.offset() > startOffsets.get(point.partition());
+        long oldestNanos = marks.stream()
+                .filter(each -> each.points().stream().noneMatch(needed))
+                .mapToLong(ReplayMark::timeNanos)
+                .reduce(Long.MIN_VALUE, Math::max);
+        List<ReplayMark> newMarks = Stream.concat(
+                        marks.stream().filter(each -> each.timeNanos() >= oldestNanos), Stream.of(mark))
+                .toList();
+        List<SourcePoint> newAdvances =
+                retainHighest(advances.stream(), point -> expired.test(point) ? 0 : point.offset());
+        return new StreamEntry(
+                table, idleTimeoutNanos, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
+    }
+
+    private static List<SourcePoint> retainHighest(
+            Stream<SourcePoint> points, ToLongFunction<SourcePoint> groupOffset) {
+        Map<Location, SourcePoint> highest = new LinkedHashMap<>();
+        points.forEachOrdered(point -> highest.merge(
+                new Location(point.partition(), groupOffset.applyAsLong(point)),
+                point,
+                (earlier, later) -> later.watermarkNanos() > earlier.watermarkNanos() ? later : earlier));
+        return List.copyOf(highest.values());
     }
 }

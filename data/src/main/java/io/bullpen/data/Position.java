@@ -38,6 +38,11 @@ public record Position(long timeNanos, long sequence) implements Comparable<Posi
         return timeNanos > rowTimeNanos || (timeNanos == rowTimeNanos && sequence > rowSequence);
     }
 
+    /** Returns the first event time of which no row is below this boundary. */
+    public long roundUpToTime() {
+        return sequence == Long.MIN_VALUE ? timeNanos : timeNanos + 1;
+    }
+
     public boolean isAbove(Position other) {
         return isAbove(other.timeNanos, other.sequence);
     }

@@ -58,7 +58,9 @@ final class QueryNormalizer {
     private QueryNormalizer(StandingQuery query) {
         this.query = query;
         StreamTable table = query.plan().findStream();
-        inputName = table.name();
+        inputName = query.cohort() == StandingQuery.PRIMARY_COHORT
+                ? table.name()
+                : Digest.createName("cohort", table.name(), query.cohort());
         scope = table.name();
         provided = StreamProperties.ofSource(table);
     }

@@ -96,7 +96,7 @@ final class ClientSession implements SqlSession {
             case Statement.Fetch fetch -> cursors.prepareFetch(fetch);
             case Statement.CloseCursor close -> prepareLocal("CLOSE CURSOR", () -> cursors.closeCursor(close.name()));
             case Statement.Analyze _ -> throw createUnsupportedError("ANALYZE", "the planner uses no statistics");
-            case Statement.ResumeQuery _ -> throw createUnsupportedError("RESUME", "queries are never suspended");
+            case Statement.ResumeQuery resume -> Execution.withoutRows(() -> writes.resumeQuery(resume));
             case Statement.CreateUser _, Statement.AlterUser _ -> throw createNoUsersError();
         };
     }

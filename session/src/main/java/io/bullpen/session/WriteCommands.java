@@ -14,7 +14,6 @@ import io.bullpen.session.rows.CopyReader;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.session.rows.RowStatements;
 import io.bullpen.session.rows.TableVersion;
-import io.bullpen.session.status.DataflowProgress;
 import io.bullpen.sql.Statement;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 /** The statements that change the catalog: blocking calls of a {@link CatalogEditor}, for one session. */
 final class WriteCommands {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-    private static final Duration DROPPED_QUERY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration QUERY_END_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterControl control;
     private final CatalogEditor editor;
@@ -57,6 +57,7 @@ final class WriteCommands {
     Result dropTable(Statement.Drop statement) throws InterruptedException {
         awaitDroppedQueries(entry -> CatalogLookup.readsTable(entry, statement.name()));
         awaitChange(notices -> editor.dropTable(statement, notices));
+        purgeIfRequested(statement);
         return new Result.Completion("DROP TABLE");
     }
 
@@ -68,7 +69,20 @@ final class WriteCommands {
 
     Result dropQuery(Statement.Drop statement) throws InterruptedException {
         awaitChange(notices -> editor.dropQuery(statement, notices));
+        purgeIfRequested(statement);
         return new Result.Completion("DROP QUERY");
+    }
+
+    Result resumeQuery(Statement.ResumeQuery statement) throws InterruptedException {
+        waitUntil(() -> {
+            Catalog catalog = control.getCatalog();
+            QueryEntry entry = CatalogLookup.requireQuery(catalog, statement.name());
+            return entry.suspension() == null
+                    || control.getStatus().findCommittedNanos(CatalogLookup.getDataflow(catalog, entry))
+                            >= entry.endNanos();
+        });
+        awaitChange(notices -> editor.resumeQuery(statement, notices));
+        return new Result.Completion("ALTER QUERY");
     }
 
     Result advanceWatermark(Statement.AdvanceWatermark statement) throws InterruptedException {
@@ -113,28 +127,39 @@ final class WriteCommands {
         return awaitChange(notices -> editor.editRows(table, edit, notices)).getRowCount();
     }
 
+    private void purgeIfRequested(Statement.Drop statement) throws InterruptedException {
+        if (statement.purge()) {
+            awaitDroppedQueries(entry -> entry.query().name().equals(statement.name()));
+            awaitChange(_ -> editor.purgeTopics(statement));
+        }
+    }
+
     /**
      * A dropped query keeps its topic and its tables until the checkpoint after its end. Waits for that, if all
-     * {@code selected} queries are dropped and their dataflows are advancing.
+     * {@code selected} queries are dropped and their dataflows can run.
      */
     private void awaitDroppedQueries(Predicate<QueryEntry> selected) throws InterruptedException {
-        for (long attempt = 0; attempt < DROPPED_QUERY_TIMEOUT.dividedBy(POLL_INTERVAL); attempt++) {
+        waitUntil(() -> {
             Catalog catalog = control.getCatalog();
             List<QueryEntry> entries =
                     catalog.queries().values().stream().filter(selected).toList();
-            if (entries.isEmpty() || !entries.stream().allMatch(entry -> isEnding(catalog, entry))) {
-                return;
-            }
+            return entries.isEmpty() || !entries.stream().allMatch(entry -> isEnding(catalog, entry));
+        });
+    }
+
+    /** Returns after a timeout too, because the statement itself reports an unmet {@code condition}. */
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        for (long attempt = 0;
+                attempt < QUERY_END_TIMEOUT.dividedBy(POLL_INTERVAL) && !condition.getAsBoolean();
+                attempt++) {
             Thread.sleep(POLL_INTERVAL);
         }
     }
 
     private boolean isEnding(Catalog catalog, QueryEntry entry) {
-        DataflowProgress progress = DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), control.getStatus());
-        return CatalogLookup.listCurrentQueries(catalog).stream()
-                        .noneMatch(current -> current.topic().equals(entry.topic()))
-                && (progress.getState() == DataflowProgress.State.RUNNING
-                        || progress.getCommittedNanos() >= entry.endNanos());
+        return !entry.isCurrent()
+                && CatalogLookup.getDataflow(catalog, entry).error() == null
+                && !control.getStatus().workers().isEmpty();
     }
 
     /** Queues the notices, because {@code change} produces them on other threads. */

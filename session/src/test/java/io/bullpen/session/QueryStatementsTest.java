@@ -6,6 +6,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,27 +105,82 @@ class QueryStatementsTest extends SessionFixture {
     }
 
     @Test
-    void reusedNameGetsAnotherTopicWhileTheDroppedQueryCanWrite() throws Exception {
+    void refusesTheNameOfADroppedQueryThatCanStillWrite() throws Exception {
         createQuery("other", "latest");
         StandingQuery dropped = createQuery("q", "latest");
         setEarliestCut("q", -1_500);
         execute("DROP QUERY q");
-        StandingQuery created = createQuery("q", "latest");
 
         assertThat(control.catalog.queries().get(dropped.id()).endNanos()).isEqualTo(toNanos(-1_500));
-        assertThat(getQuery("q").topic()).isEqualTo("bullpen.results.q-" + created.id());
+        assertFails(
+                "CREATE QUERY q AS SELECT symbol FROM trades",
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "can write its topic");
+        assertFails("DROP QUERY q PURGE", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "can write its topic");
     }
 
     @Test
-    void reusedNameGetsAnEmptiedTopicAfterTheDroppedQueryIsRemoved() throws Exception {
+    void deletesTheResultsOfADroppedQueryOnlyOnPurge() throws Exception {
         createQuery("q", "latest");
         appendValue("bullpen.results.q", 0, "old row");
         execute("DROP QUERY q");
-        assertThat(log.listOffsets("bullpen.results.q").join().getFirst().end()).isEqualTo(1);
 
+        assertFails("CREATE QUERY q AS SELECT symbol FROM trades", SqlState.DUPLICATE_OBJECT, "DROP QUERY \"q\" PURGE");
+        assertThat(topics.listOffsets("bullpen.results.q").getFirst().end()).isEqualTo(1);
+
+        execute("DROP QUERY \"q\" PURGE");
         createQuery("q", "latest");
         assertThat(getQuery("q").topic()).isEqualTo("bullpen.results.q");
-        assertThat(log.listOffsets("bullpen.results.q").join().getFirst().end()).isZero();
+        assertThat(topics.listOffsets("bullpen.results.q").getFirst().end()).isZero();
+    }
+
+    @Test
+    void deletesTheSideOutputsOfADroppedStreamOnlyOnPurge() throws Exception {
+        appendValue("bullpen.late.trades", 0, "late record");
+        execute("DROP TABLE trades");
+
+        assertFails(CREATE_TRADES, SqlState.DUPLICATE_OBJECT, "DROP TABLE \"trades\" PURGE");
+        assertThat(topics.listOffsets("bullpen.late.trades").getFirst().end()).isEqualTo(1);
+
+        execute("DROP TABLE trades PURGE");
+        execute(CREATE_TRADES);
+        assertThat(topics.listOffsets("bullpen.late.trades").getFirst().end()).isZero();
+    }
+
+    @Test
+    void startsAnOverlappingReplacementOneWindowBeforeTheSwitch() throws Exception {
+        execute(BARS.formatted("TUMBLE", "INTERVAL '2' SECOND"));
+        QueryEntry old = getQuery("bars");
+        setEarliestCut("bars", 100);
+
+        execute(BARS.formatted("HOP", "INTERVAL '1' SECOND, INTERVAL '5' SECOND"));
+
+        assertThat(control.catalog.queries().get(old.query().id()).endNanos()).isEqualTo(toNanos(6_000));
+        assertThat(getQuery("bars").query().startNanos()).isEqualTo(toNanos(1_000));
+        assertThat(getQuery("bars").outputStartNanos()).isEqualTo(toNanos(6_000));
+    }
+
+    @Test
+    void latestFindsTheWatermarkBeforeATailOfLateRecords() throws Exception {
+        topics.ensureTopic("trades", 256);
+        appendTrade(0, -60_000);
+        for (int index = 0; index < 2_000; index++) {
+            appendTrade(0, -90_000);
+        }
+
+        assertThat(createQuery("q", "latest").startNanos()).isEqualTo(toNanos(-59_000));
+        assertThat(getDataflow("q").startPoints()).contains(new SourcePoint(0, 2_001, toNanos(-60_200)));
+    }
+
+    @Test
+    void validatesLimitsAndResumeOptions() throws Exception {
+        execute(
+                "CREATE QUERY q WITH ('max-state' = '2 mb', 'max-output-rate' = 'unlimited') AS SELECT symbol FROM trades");
+
+        assertThat(getQuery("q").limits()).isEqualTo(new QueryLimits(2L << 20, Long.MAX_VALUE));
+        assertFails("ALTER QUERY q RESUME", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "not suspended");
+        assertFails("ALTER QUERY q RESUME WITH ('max-state' = '2')", SqlState.INVALID_PARAMETER_VALUE, "'512 MB'");
+        assertFails("ALTER QUERY q RESUME WITH ('start' = 'earliest')", SqlState.INVALID_PARAMETER_VALUE, "'latest'");
     }
 
     @Test
@@ -132,10 +188,7 @@ class QueryStatementsTest extends SessionFixture {
         execute(BARS.formatted("TUMBLE", "INTERVAL '2' SECOND"));
         QueryEntry old = getQuery("bars");
         setEarliestCut("bars", 100);
-        assertFails(
-                BARS.formatted("HOP", "INTERVAL '1' SECOND, INTERVAL '5' SECOND"),
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "omit results");
+
         execute(BARS.formatted("TUMBLE", "INTERVAL '3' SECOND"));
 
         assertThat(control.catalog.queries().get(old.query().id()).endNanos()).isEqualTo(toNanos(6_000));

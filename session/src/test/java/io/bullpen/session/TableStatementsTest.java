@@ -63,9 +63,6 @@ class TableStatementsTest extends SessionFixture {
 
         assertThat(control.lastHold).isEqualTo(new ClusterControl.Hold.Readers("trades"));
         assertThat(control.catalog.getStream("trades").advances())
-                .containsExactly(
-                        new SourcePoint(0, 0, toNanos(0)),
-                        new SourcePoint(1, 1, toNanos(0)),
-                        new SourcePoint(1, 1, toNanos(3_600_000)));
+                .containsExactly(new SourcePoint(0, 0, toNanos(0)), new SourcePoint(1, 1, toNanos(3_600_000)));
     }
 }

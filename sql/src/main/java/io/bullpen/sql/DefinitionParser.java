@@ -51,7 +51,7 @@ final class DefinitionParser {
     Statement readDrop() {
         ObjectKind kind = readObjectKind();
         boolean ifExists = cursor.tryConsume("if", "exists");
-        return new Statement.Drop(kind, readName(), ifExists);
+        return new Statement.Drop(kind, readName(), ifExists, kind != ObjectKind.USER && cursor.tryConsume("purge"));
     }
 
     Statement readAlter() {
@@ -61,7 +61,7 @@ final class DefinitionParser {
             case QUERY -> {
                 String name = readName();
                 cursor.expectTokens("resume");
-                yield new Statement.ResumeQuery(name);
+                yield new Statement.ResumeQuery(name, QueryOptions.readResumeOptions(cursor));
             }
         };
     }

@@ -1,5 +1,6 @@
 package io.bullpen.sql;
 
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.sql.lexer.Intervals;
@@ -8,7 +9,11 @@ import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +29,27 @@ public record QueryOptions(
         @Nullable Strategy strategy,
         @Nullable Integer partitionCount,
         @Nullable Long retentionMillis,
+        QueryLimits limits,
         SortedMap<String, String> written) {
     public static final QueryOptions DEFAULT =
-            new QueryOptions(null, null, null, null, null, Collections.emptySortedMap());
+            new QueryOptions(null, null, null, null, null, QueryLimits.DEFAULT, Collections.emptySortedMap());
 
-    private static final List<String> NAMES = List.of("format", "start", "partitioning", "partitions", "retention");
+    private static final List<String> NAMES =
+            List.of("format", "start", "partitioning", "partitions", "retention", "max-state", "max-output-rate");
+    private static final List<String> RESUME_NAMES = List.of("start", "max-state", "max-output-rate");
+    private static final Pattern SIZE = Pattern.compile("([1-9]\\d{0,5}) *([KMGT]?B)");
+    private static final List<String> SIZE_UNITS = List.of("B", "KB", "MB", "GB", "TB");
     private static final int MAX_PARTITION_COUNT = 4_096;
 
     static QueryOptions readOptions(TokenCursor cursor) {
-        OptionList options = new OptionList(cursor, NAMES);
+        return validateOptions(new OptionList(cursor, NAMES));
+    }
+
+    static QueryOptions readResumeOptions(TokenCursor cursor) {
+        return validateOptions(new OptionList(cursor, RESUME_NAMES));
+    }
+
+    private static QueryOptions validateOptions(OptionList options) {
         Strategy strategy = options.hasValue("partitioning", "auto")
                 ? null
                 : options.findConstant(
@@ -46,7 +63,31 @@ public record QueryOptions(
                         ? null
                         : TokenCursor.parseInteger(partitions, "'partitions'", 1, MAX_PARTITION_COUNT),
                 findRetentionMillis(options),
+                new QueryLimits(
+                        findLimit(options, "max-state", QueryOptions::tryParseSize, "a size such as '512 MB'"),
+                        findLimit(
+                                options,
+                                "max-output-rate",
+                                QueryOptions::tryParseCount,
+                                "a positive number of rows per second")),
                 options.toMap());
+    }
+
+    private static @Nullable Long findLimit(
+            OptionList options, String name, Function<String, @Nullable Long> parser, String expected) {
+        if (options.hasValue(name, "unlimited")) {
+            return Long.MAX_VALUE;
+        }
+        return options.findValue(name, parser, "'unlimited' or " + expected);
+    }
+
+    private static @Nullable Long tryParseSize(String text) {
+        Matcher size = SIZE.matcher(text.toUpperCase(Locale.ROOT));
+        return size.matches() ? Long.parseLong(size.group(1)) << (10 * SIZE_UNITS.indexOf(size.group(2))) : null;
+    }
+
+    private static @Nullable Long tryParseCount(String text) {
+        return text.matches("[1-9]\\d{0,17}") ? Long.valueOf(text) : null;
     }
 
     private static @Nullable Long findStartNanos(OptionList options) {

@@ -21,8 +21,16 @@ public sealed interface Statement {
     record CreateQuery(String name, QueryOptions options, SqlText query, boolean orReplace, boolean ifNotExists)
             implements Statement {}
 
-    /** Drops a table, a query or a user. */
-    record Drop(ObjectKind kind, String name, boolean ifExists) implements Statement {}
+    /**
+     * Drops a table, a query or a user.
+     *
+     * @param purge true to delete the output topics of {@code name} too, even if the object was dropped earlier
+     */
+    record Drop(ObjectKind kind, String name, boolean ifExists, boolean purge) implements Statement {
+        public Drop(ObjectKind kind, String name, boolean ifExists) {
+            this(kind, name, ifExists, false);
+        }
+    }
 
     /** Shows a list or a setting. {@code subject} is the lower-case words after SHOW, joined by spaces. */
     record Show(String subject) implements Statement {}
@@ -43,8 +51,8 @@ public sealed interface Statement {
     /** Refreshes the statistics of {@code table}, or of every stream if it is null. */
     record Analyze(@Nullable String table) implements Statement {}
 
-    /** Resumes a suspended query. */
-    record ResumeQuery(String name) implements Statement {}
+    /** Resumes a suspended query. {@code options} may set its limits, and a start after the suspension. */
+    record ResumeQuery(String name, QueryOptions options) implements Statement {}
 
     /** Loads rows from the client. Empty {@code columns} mean all columns. */
     record CopyIn(String table, List<String> columns, CopyOptions options) implements Statement {}

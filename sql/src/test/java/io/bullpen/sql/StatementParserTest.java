@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -68,6 +69,7 @@ class StatementParserTest {
                 Strategy.TWO_PHASE,
                 8,
                 7_200_000L,
+                QueryLimits.DEFAULT,
                 statement.options().written());
         assertThat(statement)
                 .isEqualTo(new Statement.CreateQuery(
@@ -109,7 +111,7 @@ class StatementParserTest {
         assertParsed("DESCRIBE query", new Statement.Describe(null, "query"));
         assertParsed("EXPLAIN ANALYZE QUERY q", new Statement.ExplainQuery("q", true));
         assertParsed("EXPLAIN SELECT 1", new Statement.Explain(QueryOptions.DEFAULT, new SqlText("SELECT 1", 8)));
-        assertParsed("ALTER QUERY q RESUME", new Statement.ResumeQuery("q"));
+        assertParsed("ALTER QUERY q RESUME", new Statement.ResumeQuery("q", QueryOptions.DEFAULT));
         assertParsed("ANALYZE", new Statement.Analyze(null));
         assertParsed("CREATE USER ann WITH PASSWORD 'a''b' SUPERUSER", new Statement.CreateUser("ann", "a'b", true));
         assertParsed("ALTER USER ann NOSUPERUSER", new Statement.AlterUser("ann", null, false));

@@ -55,7 +55,7 @@ final class CatalogWriter {
         var _ = commitChunk(leaseRecord);
     }
 
-    private CompletableFuture<?> commitChunk(RecordChunk chunk) {
+    CompletableFuture<Void> commitChunk(RecordChunk chunk) {
         CompletableFuture<Void> committed = new CompletableFuture<>();
         term.whenDone(lastCommit.thenCompose(_ -> writer.commit(List.of(chunk))), _ -> committed.complete(null));
         lastCommit = committed;

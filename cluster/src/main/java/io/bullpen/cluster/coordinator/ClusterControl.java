@@ -5,6 +5,8 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +24,20 @@ public interface ClusterControl {
 
     /** Records one transaction, and returns the catalog that includes it. Updates run one at a time. */
     CompletableFuture<Catalog> updateCatalog(Hold hold, Update update);
+
+    /** Records the changes that {@code update} computes from the latest catalog. They must change no result. */
+    default CompletableFuture<Catalog> recordChanges(Function<Catalog, List<CatalogChange>> update) {
+        return updateCatalog(
+                new Hold.Nothing(), (catalog, _) -> CompletableFuture.completedFuture(update.apply(catalog)));
+    }
+
+    /** Holds the selected dataflows, and records what {@code update} computes from the catalog and the earliest cut. */
+    default CompletableFuture<Catalog> recordAtCut(
+            Predicate<DataflowEntry> selector, BiFunction<Catalog, Long, List<CatalogChange>> update) {
+        return updateCatalog(
+                new Hold.Steps(selector),
+                (catalog, cutNanos) -> CompletableFuture.completedFuture(update.apply(catalog, cutNanos)));
+    }
 
     /** Stops a dataflow, fences its writers, then removes it with its queries and checkpoints. */
     CompletableFuture<Catalog> removeDataflow(int dataflowId);

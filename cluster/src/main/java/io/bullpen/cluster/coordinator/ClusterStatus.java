@@ -1,5 +1,9 @@
 package io.bullpen.cluster.coordinator;
 
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.ReplayMark;
 import io.bullpen.dataflow.task.TaskStatus;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +19,53 @@ public record ClusterStatus(List<WorkerStatus> workers) {
                 .mapToLong(TaskStatus.CheckpointStatus::timeNanos)
                 .max()
                 .orElse(Long.MIN_VALUE);
+    }
+
+    /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */
+    public List<TaskStatus> listTasks(DataflowEntry dataflow) {
+        Generation generation = dataflow.generation();
+        return workers.stream()
+                .filter(worker -> worker.state() != State.FAILED)
+                .flatMap(worker -> worker.tasks().stream())
+                .filter(task -> task.dataflowId() == dataflow.id()
+                        && generation != null
+                        && task.generation() == generation.number())
+                .toList();
+    }
+
+    /** Returns true if {@code dataflow} has tasks, and all of them report. */
+    public boolean isRunning(DataflowEntry dataflow) {
+        Generation generation = dataflow.generation();
+        return generation != null
+                && generation.active()
+                && listTasks(dataflow).size() >= Math.max(1, generation.tasks().size());
+    }
+
+    /** Returns the event time below which all output is committed, or {@code Long.MIN_VALUE} if that is unknown. */
+    public long findCommittedNanos(DataflowEntry dataflow) {
+        return isRunning(dataflow)
+                ? listTasks(dataflow).stream()
+                        .mapToLong(TaskStatus::committedNanos)
+                        .min()
+                        .orElseThrow()
+                : Long.MIN_VALUE;
+    }
+
+    /** Returns the time and the replay points of the last checkpoint that is known to be complete. */
+    public ReplayMark findCheckpoint(DataflowEntry dataflow) {
+        Checkpoint restored = dataflow.proposeGeneration().recovery().checkpoint();
+        return listTasks(dataflow).stream()
+                .flatMap(task -> Stream.ofNullable(task.lastCheckpoint()))
+                .map(last -> new ReplayMark(dataflow.id(), last.timeNanos(), last.replayPoints()))
+                .findFirst()
+                .orElseGet(
+                        () -> new ReplayMark(dataflow.id(), restored.position().timeNanos(), restored.replayPoints()));
+    }
+
+    /** Returns the marks of the start and of the last checkpoint of {@code dataflow}. */
+    public List<ReplayMark> listMarks(DataflowEntry dataflow) {
+        return List.of(
+                new ReplayMark(dataflow.id(), dataflow.startNanos(), dataflow.startPoints()), findCheckpoint(dataflow));
     }
 
     /** One worker, with the tasks of its last heartbeat. */

@@ -146,10 +146,19 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                         elected.start();
                         leader = elected;
                         new PlanAdapter(this, elected.getSamples(), newTerm).start();
-                        new TopicMonitor(this, environment.log(), newTerm).start();
-                        new QueryCollector(this, newTerm).start();
+                        startMonitors(newTerm, writer);
                     });
         });
+    }
+
+    private void startMonitors(Scope newTerm, CatalogWriter writer) {
+        new TopicMonitor(this, environment.log(), newTerm).start();
+        new IdleMonitor(this, environment.log(), newTerm).start();
+        new MarkRecorder(this, environment.log(), newTerm).start();
+        new DataflowMerger(this, environment, newTerm).start();
+        new QueryLimiter(this, newTerm).start();
+        new QueryCollector(this, newTerm).start();
+        new StorageCollector(environment, writer, newTerm).start();
     }
 
     private void retryLater(Throwable failure, Runnable action) {

@@ -10,6 +10,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
@@ -157,7 +158,20 @@ final class GenerationManager {
                                     active.tasks().size());
                             return writer.appendChanges(List.of(dataflow.withGeneration(active)));
                         },
-                        term);
+                        term)
+                .exceptionallyComposeAsync(
+                        failure -> stopIfUnreadable(dataflow, next, Scope.unwrapFailure(failure)), term);
+    }
+
+    /** A position record that cannot be read stops its dataflow, because every leader would fail on it again. */
+    private CompletableFuture<Catalog> stopIfUnreadable(DataflowEntry dataflow, Generation next, Throwable failure) {
+        if (!(failure instanceof QueryException)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        LOGGER.error("Stopping dataflow {}: {}", dataflow.id(), failure.getMessage());
+        Generation stopped = new Generation(next.number(), true, List.of(), next.recovery());
+        return writer.appendChanges(
+                List.of(dataflow.withGeneration(stopped).withError(String.valueOf(failure.getMessage()))));
     }
 
     private List<String> listWriterIds(int dataflowId, Generation next) {

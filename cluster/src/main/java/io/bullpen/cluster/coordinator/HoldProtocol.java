@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class HoldProtocol {
     private static final int RESEND_MILLIS = 100;
     private static final int MAX_SEND_COUNT = 10;
+    private static final int MAX_LAGGING_SEND_COUNT = 50;
 
     private final NodeEnvironment environment;
     private final Scope term;
@@ -39,6 +40,9 @@ final class HoldProtocol {
         listGenerations(catalog, hold).forEach((dataflowId, generation) -> {
             // During a replay the sequencer is behind output that is already committed.
             earliestCutNanos = Math.max(earliestCutNanos, generation.recovery().computeEarliestCutNanos());
+            // The source of a merge may have committed its output up to the merge before the primary arrives there.
+            catalog.listMerges(dataflowId)
+                    .forEach(merge -> earliestCutNanos = Math.max(earliestCutNanos, merge.timeNanos()));
             int heldCount = includeReaders
                     ? generation.tasks().size()
                     : Math.min(1, generation.tasks().size());
@@ -55,9 +59,12 @@ final class HoldProtocol {
         return listGenerations(catalog, hold).values().stream().allMatch(Generation::active);
     }
 
-    /** Returns the earliest time for a cut, or nothing if a task does not answer in time. */
-    CompletableFuture<OptionalLong> requestHold() {
-        sendRequests(1);
+    /**
+     * Returns the earliest time for a cut, or nothing if a task does not answer in time. The timeout is longer while a
+     * worker has yet to see this version, because a retry would make it wait for the next one.
+     */
+    CompletableFuture<OptionalLong> requestHold(Membership membership) {
+        sendRequests(membership, 1);
         return result;
     }
 
@@ -68,9 +75,9 @@ final class HoldProtocol {
         }
     }
 
-    private void sendRequests(int sendCount) {
+    private void sendRequests(Membership membership, int sendCount) {
         completeIfHeld();
-        if (sendCount > MAX_SEND_COUNT) {
+        if (sendCount > (membership.hasWorkerBehind(catalogVersion) ? MAX_LAGGING_SEND_COUNT : MAX_SEND_COUNT)) {
             result.complete(OptionalLong.empty());
         }
         if (result.isDone()) {
@@ -79,7 +86,7 @@ final class HoldProtocol {
         String replyAddress = environment.transport().getAddress();
         awaitedAddresses.forEach((task, address) -> environment.sendMessage(
                 address, new NodeMessage.HoldRequest(task, catalogVersion, includeReaders, replyAddress)));
-        term.schedule(RESEND_MILLIS, () -> sendRequests(sendCount + 1));
+        term.schedule(RESEND_MILLIS, () -> sendRequests(membership, sendCount + 1));
     }
 
     private void completeIfHeld() {

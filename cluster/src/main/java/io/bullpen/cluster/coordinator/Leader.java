@@ -124,7 +124,7 @@ final class Leader {
             busy = true;
             Operation operation = operations.getFirst();
             currentHold = new HoldProtocol(environment, term, writer.getCatalog(), operation.hold());
-            term.whenDone(currentHold.requestHold(), cutNanos -> onHoldDecided(operation, cutNanos));
+            term.whenDone(currentHold.requestHold(membership), cutNanos -> onHoldDecided(operation, cutNanos));
         }
     }
 
@@ -137,7 +137,7 @@ final class Leader {
                 .thenCompose(cut -> operation
                         .action()
                         .apply(cut.orElseThrow(() -> new QueryException(
-                                SqlState.CANNOT_CONNECT_NOW,
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "the workers did not answer, so nothing was changed; see SHOW WORKERS"))));
         term.whenDone(
                 outcome,

@@ -87,6 +87,13 @@ final class Membership {
         return clock.getElapsedMillis() - lastJoinMillis >= CONFIRMATION_MILLIS;
     }
 
+    /** Returns true if a worker that has not failed reports a catalog older than {@code catalogVersion}. */
+    boolean hasWorkerBehind(long catalogVersion) {
+        return members.values().stream()
+                .anyMatch(member -> getState(member) != ClusterStatus.State.FAILED
+                        && member.heartbeat.catalogVersion() < catalogVersion);
+    }
+
     /** Returns true if a new leader may simply not have heard from the worker of {@code slot} yet. */
     boolean isAwaited(Generation.TaskSlot slot) {
         return !members.containsKey(slot.workerId())

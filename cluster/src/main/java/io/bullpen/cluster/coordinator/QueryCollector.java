@@ -4,7 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.Scope;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -15,7 +17,7 @@ import java.util.stream.Collectors;
  * replaced query stays while its successor does, because their topic still holds its rows.
  */
 final class QueryCollector {
-    private static final int POLL_MILLIS = 2000;
+    private static final int POLL_MILLIS = 500;
 
     private final ClusterControl control;
     private final Scope term;
@@ -30,14 +32,16 @@ final class QueryCollector {
                 POLL_MILLIS,
                 () -> listRemovals(control.getCatalog()).isEmpty()
                         ? CompletableFuture.completedFuture(null)
-                        : control.updateCatalog(
-                                new ClusterControl.Hold.Nothing(),
-                                (catalog, _) -> CompletableFuture.completedFuture(listRemovals(catalog))));
+                        : control.recordChanges(this::listRemovals));
     }
 
     private List<CatalogChange> listRemovals(Catalog catalog) {
-        ClusterStatus status = control.getStatus();
-        Predicate<QueryEntry> finished = entry -> entry.endNanos() <= status.getCheckpointNanos(entry.dataflowId());
+        Map<Integer, Long> checkpointTimes = new HashMap<>();
+        catalog.dataflows()
+                .forEach((id, dataflow) -> checkpointTimes.put(
+                        id, control.getStatus().findCheckpoint(dataflow).timeNanos()));
+        Predicate<QueryEntry> finished = entry -> !entry.isCurrent()
+                && entry.endNanos() <= checkpointTimes.getOrDefault(entry.dataflowId(), Long.MIN_VALUE);
         Set<String> topicsInUse = catalog.queries().values().stream()
                 .filter(finished.negate())
                 .map(QueryEntry::topic)

@@ -16,6 +16,7 @@ import io.bullpen.dataflow.task.TaskId;
 import io.bullpen.dataflow.task.TaskMessage;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.environment.PriorityScheduler;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
@@ -40,7 +41,7 @@ public final class Worker implements AutoCloseable {
 
     private final NodeMessage.WorkerIdentity identity;
     private final NodeEnvironment environment;
-    private final List<? extends Scheduler> taskThreads;
+    private final List<PriorityScheduler> taskThreads;
     private final Scope scope;
     private final CatalogLog catalogLog;
     private final TaskHost host;
@@ -58,7 +59,7 @@ public final class Worker implements AutoCloseable {
         identity = new NodeMessage.WorkerIdentity(
                 id, incarnation, environment.transport().getAddress(), taskThreads.size());
         this.environment = environment;
-        this.taskThreads = taskThreads;
+        this.taskThreads = taskThreads.stream().map(PriorityScheduler::new).toList();
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         host = new Host(settings);
@@ -117,7 +118,8 @@ public final class Worker implements AutoCloseable {
                     && slot.incarnation() == identity.incarnation()
                     && !tasks.containsKey(id)) {
                 LOGGER.info("Starting {}", id);
-                Task task = new Task(id, dataflow, host, taskThreads.get(slot.threadIndex()));
+                PriorityScheduler thread = taskThreads.get(slot.threadIndex());
+                Task task = new Task(id, dataflow, host, dataflow.primary() ? thread : thread.getBackground());
                 tasks.put(id, task);
                 task.start(catalog);
             }

@@ -50,6 +50,9 @@ final class GraphBuilder {
 
     private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
+    private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
+    private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
+
     /** Prepares a graph that takes over the state of {@code previous}, which must not be used afterwards. */
     GraphBuilder(
             PhysicalPlan plan,
@@ -73,7 +76,15 @@ final class GraphBuilder {
         plan.nodes().stream().skip(1).forEach(this::addNode);
         statefulNodes.values().forEach(StatefulNode::migrateState);
         return new GraphParts(
-                taskIndex, taskCount, scan, stages.getStages(), outputs, computedRows, statefulNodes, lookupTables);
+                taskIndex,
+                taskCount,
+                scan,
+                stages.getStages(),
+                outputs,
+                computedRows,
+                statefulNodes,
+                lookupTables,
+                pathsByQuery);
     }
 
     private void collectErrorOutputs(PhysicalNode node) {
@@ -112,7 +123,9 @@ final class GraphBuilder {
                     PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
             default -> {}
         }
+        QueryPath path = pathsByNodeId.getOrDefault(node.inputId(), QueryPath.EMPTY);
         if (node.operator() instanceof PhysicalOperator.Output result) {
+            pathsByQuery.put(result.query().id(), path);
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
             input.getScope()
                     .addConsumer(
@@ -123,6 +136,7 @@ final class GraphBuilder {
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         outputsByNodeId.put(node.id(), output);
+        pathsByNodeId.put(node.id(), path.appendOperator(operator));
         if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
             if (exchange.slicing() != null && overInputIds.contains(node.id())) {
                 var boundaryStages = new BoundaryStages(node.id(), exchange.slicing(), output, stages, taskCount);

@@ -19,4 +19,5 @@ record GraphParts(
         List<OutputBuffers> outputs,
         RowCounter computedRows,
         Map<String, StatefulNode> statefulNodes,
-        Map<ReferenceTable, LookupTable> lookupTables) {}
+        Map<ReferenceTable, LookupTable> lookupTables,
+        Map<Integer, QueryPath> pathsByQuery) {}

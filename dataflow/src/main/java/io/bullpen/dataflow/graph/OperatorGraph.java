@@ -7,6 +7,7 @@ import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The {@link TaskGraph} that runs the engine's operators. */
 public final class OperatorGraph implements TaskGraph {
@@ -67,6 +68,13 @@ public final class OperatorGraph implements TaskGraph {
         return parts.statefulNodes().values().stream()
                 .mapToLong(StatefulNode::getRetainedBytes)
                 .sum();
+    }
+
+    @Override
+    public Map<Integer, QueryUsage> measureQueries() {
+        Map<Integer, QueryUsage> usage = new TreeMap<>();
+        parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage()));
+        return usage;
     }
 
     private StageOutput finishStage(int stageIndex, Step step) {

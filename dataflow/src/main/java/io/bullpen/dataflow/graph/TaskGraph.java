@@ -5,6 +5,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.stateless.DroppedRows;
 import java.util.List;
 import java.util.Map;
 
@@ -39,6 +40,12 @@ public interface TaskGraph {
     TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);
 
     long getRetainedBytes();
+
+    /** Returns the usage of each query, by query ID. A shared operator counts for each of its queries. */
+    Map<Integer, QueryUsage> measureQueries();
+
+    /** The state of a query's operators, and the rows that its inner joins have dropped under the current plan. */
+    record QueryUsage(long stateBytes, List<DroppedRows> droppedRows) {}
 
     /** The source rows of one step. */
     interface SourceRows {

@@ -24,12 +24,12 @@ final class CheckpointCollector {
         openedMillis = context.scope().getElapsedMillis();
     }
 
-    /** Returns true if the step that ends at {@code end} should be a checkpoint. */
-    boolean isDue(Position end) {
+    /** Returns true if the step that ends at {@code end} should be a checkpoint. An urgent one ignores the interval. */
+    boolean isDue(Position end, boolean urgent) {
         long elapsedMillis = context.scope().getElapsedMillis() - openedMillis;
         return !open
                 && end.isAbove(position)
-                && elapsedMillis >= context.getSettings().checkpointIntervalMillis();
+                && (urgent || elapsedMillis >= context.getSettings().checkpointIntervalMillis());
     }
 
     void openCheckpoint(Position end) {

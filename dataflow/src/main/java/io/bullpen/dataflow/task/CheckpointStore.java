@@ -61,9 +61,9 @@ public final class CheckpointStore {
                         context.scope());
     }
 
-    /** Reads the files of each earlier task whose key groups overlap those of this task. */
-    CompletableFuture<List<List<ByteSlice>>> readOverlappingFiles() {
-        List<List<Checkpoint.StateFile>> taskStates = context.getCheckpoint().taskStates();
+    /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */
+    CompletableFuture<List<List<ByteSlice>>> readOverlappingFiles(int dataflowId, Checkpoint checkpoint) {
+        List<List<Checkpoint.StateFile>> taskStates = checkpoint.taskStates();
         if (taskStates.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -74,8 +74,8 @@ public final class CheckpointStore {
                         KeyGroups.getOwner(firstKeyGroup, taskStates.size()),
                         KeyGroups.getOwner(lastKeyGroup, taskStates.size()) + 1)
                 .stream()
-                .map(files ->
-                        Futures.collectAll(files.stream().map(this::readFile).toList()))
+                .map(files -> Futures.collectAll(
+                        files.stream().map(file -> readFile(dataflowId, file)).toList()))
                 .toList());
     }
 
@@ -101,9 +101,10 @@ public final class CheckpointStore {
                                 LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
     }
 
-    private CompletableFuture<ByteSlice> readFile(Checkpoint.StateFile file) {
+    private CompletableFuture<ByteSlice> readFile(int dataflowId, Checkpoint.StateFile file) {
         ByteWriter state = new ByteWriter(Math.toIntExact(file.byteCount()));
-        LogPartition partition = new LogPartition(topic, file.partition());
+        LogPartition partition =
+                new LogPartition(context.host().getNamespace().getCheckpointTopic(dataflowId), file.partition());
         Consumer<RecordCursor> visitor = record -> {
             ByteSlice key = record.getKey();
             if (key != null && key.decodeUtf8().equals(file.name())) {
@@ -111,6 +112,8 @@ public final class CheckpointStore {
             }
         };
         return PartitionScanner.scanRange(context.host().getLog(), Runnable::run, partition, file.offsets(), visitor)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        MissingData.translateFailure("the records of state file " + file.name(), failure)))
                 .thenApply(_ -> {
                     if (state.getLength() != file.byteCount()) {
                         throw new QueryException(

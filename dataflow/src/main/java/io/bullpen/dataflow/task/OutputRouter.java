@@ -2,9 +2,9 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.plan.physical.StandingQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +26,11 @@ final class OutputRouter {
         Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter =
                 chunksByStep.computeIfAbsent(step, _ -> new HashMap<>());
         for (TaskGraph.OutputChunk chunk : chunks) {
-            // No step spans a committed position, so a step is either committed whole or not at all.
-            if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))) {
-                StandingQuery query = Objects.requireNonNull(catalog.queries().get(chunk.queryId()))
-                        .query();
-                int writer = query.getWriterTask(chunk.output(), context.getTaskCount());
+            QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
+            // No step spans a committed position or an output start, so a step is written whole or not at all.
+            if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))
+                    && end.isAbove(Position.atTime(entry.outputStartNanos()))) {
+                int writer = entry.query().getWriterTask(chunk.output(), context.getTaskCount());
                 chunksByWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(chunk);
             }
         }

@@ -103,7 +103,8 @@ final class RunningTask {
                 reader.sampleStatus(),
                 sink.copyCommittedRowCounts(),
                 metrics,
-                checkpoints.getLastComplete());
+                checkpoints.getLastComplete(),
+                runner.sampleDiagnostics());
     }
 
     private void onProgress() {

@@ -4,6 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -17,6 +20,9 @@ final class Sequencer {
     /** The steps that may be in progress at once. More of them hide stragglers, and cost memory. */
     private static final int STEP_CREDITS = 3;
 
+    /** A stage cannot be preempted, so a catch-up dataflow takes shorter steps than the primary that it delays. */
+    private static final int CATCH_UP_BUDGET_DIVISOR = 4;
+
     private final TaskContext context;
     private final CheckpointCollector checkpoints;
 
@@ -24,12 +30,22 @@ final class Sequencer {
     private final RowBudget rowBudget;
     private NavigableSet<Long> cutTimes = new TreeSet<>();
     private boolean requiresWholeTimestamps;
-    private long catalogVersion;
+    private Catalog catalog = Catalog.EMPTY;
+
+    /** The position of a pending merge, which no step passes. */
+    private Position stop = Position.atTime(Long.MAX_VALUE);
+
+    /** True if the plan at {@code lastEnd} has changed since the step that ended there was announced. */
+    private boolean planOutdated;
+
     private long heldVersion = -1;
     private long lastStep;
     private Position lastEnd;
     private long nextStepMillis;
     private TaskMessage.@Nullable Progress progress;
+
+    /** Identifies a plan and the versions of the reference tables that it joins. */
+    private record PlanVersion(List<Integer> queryIds, PlanChoices choices, long referenceChangeCount) {}
 
     Sequencer(TaskContext context, CheckpointCollector checkpoints) {
         this.context = context;
@@ -43,11 +59,13 @@ final class Sequencer {
     void start() {
 
         // A checkpoint can become due while no task has anything to report.
-        context.scope().schedulePeriodically(context.getSettings().checkpointIntervalMillis(), this::tryStartStep);
+        context.scope().schedulePeriodically(context.getSettings().stepIntervalMillis(), this::tryStartStep);
     }
 
-    void onCatalog(Catalog catalog) {
-        catalogVersion = catalog.version();
+    void onCatalog(Catalog newCatalog) {
+        planOutdated |= lastStep > 0 && !computePlanVersion(newCatalog).equals(computePlanVersion(catalog));
+        catalog = newCatalog;
+        stop = Position.atTime(catalog.findStopNanos(context.id().dataflowId()));
         cutTimes = catalog.listCutTimes(context.id().dataflowId());
         requiresWholeTimestamps = catalog.listQueries(context.id().dataflowId()).stream()
                 .flatMap(entry -> entry.query().plan().listNodes().stream())
@@ -66,11 +84,22 @@ final class Sequencer {
     /** Starts no step until the catalog is newer than {@code version}, and returns the earliest time for a cut. */
     long holdSteps(long version) {
         heldVersion = Math.max(heldVersion, version);
-        return lastStep == 0 ? Long.MIN_VALUE : lastEnd.timeNanos() + 1;
+        return lastStep == 0 ? Long.MIN_VALUE : lastEnd.roundUpToTime();
+    }
+
+    private PlanVersion computePlanVersion(Catalog source) {
+        List<StandingQuery> queries = source.listRunningQueries(context.id().dataflowId(), lastEnd.timeNanos());
+        return new PlanVersion(
+                queries.stream().map(StandingQuery::id).toList(),
+                source.getPlan(context.id().dataflowId()).getChoices(lastEnd.timeNanos()),
+                source.listJoinedTables(queries).stream()
+                        .flatMap(table -> table.changes().stream())
+                        .filter(change -> change.timeNanos() <= lastEnd.timeNanos())
+                        .count());
     }
 
     private void tryStartStep() {
-        if (catalogVersion <= heldVersion
+        if (catalog.version() <= heldVersion
                 || progress == null
                 || progress.announcedStep() < lastStep
                 || progress.creditedStep() + STEP_CREDITS <= lastStep) {
@@ -78,9 +107,9 @@ final class Sequencer {
         }
         Position limit = progress.limit();
         boolean backlogged = progress.backlogged();
-        if (!limit.isAbove(lastEnd)) {
-            if (checkpoints.isDue(lastEnd)) {
-                startStep(lastEnd, backlogged);
+        if (planOutdated || !Position.min(limit, stop).isAbove(lastEnd)) {
+            if (planOutdated || isCheckpointDue(lastEnd)) {
+                startStep(lastEnd, false);
             }
             return;
         }
@@ -107,17 +136,24 @@ final class Sequencer {
         return requiresWholeTimestamps ? Position.atTime(limit.timeNanos() + 1) : limit;
     }
 
+    private boolean isCheckpointDue(Position end) {
+        return checkpoints.isDue(end, end.equals(stop) && !context.dataflow().primary());
+    }
+
     private void startStep(Position end, boolean full) {
-        boolean planChange = end.timeNanos() > lastEnd.timeNanos() && cutTimes.contains(end.timeNanos());
-        boolean checkpoint = checkpoints.isDue(end);
+        boolean planChange =
+                planOutdated || (end.timeNanos() > lastEnd.timeNanos() && cutTimes.contains(end.timeNanos()));
+        planOutdated = false;
+        boolean checkpoint = isCheckpointDue(end);
         if (checkpoint) {
             checkpoints.openCheckpoint(end);
         }
         lastStep++;
         lastEnd = end;
-        int nextRowBudget = rowBudget.startStep(lastStep, full);
+        int nextRowBudget = Math.ceilDiv(
+                rowBudget.startStep(lastStep, full), context.dataflow().primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
         context.announceMessage(
-                new TaskMessage.StepStart(lastStep, end, catalogVersion, checkpoint, planChange, nextRowBudget));
+                new TaskMessage.StepStart(lastStep, end, catalog.version(), checkpoint, planChange, nextRowBudget));
         int intervalMillis = context.getSettings().stepIntervalMillis();
         nextStepMillis = context.scope().getElapsedMillis() + intervalMillis;
         context.scope().schedule(intervalMillis, this::tryStartStep);

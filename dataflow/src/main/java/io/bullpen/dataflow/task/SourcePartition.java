@@ -6,6 +6,7 @@ import io.bullpen.environment.log.FetchedRecords;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -52,9 +53,11 @@ final class SourcePartition {
         watermarkNanos = Math.max(watermarkNanos, newWatermarkNanos);
     }
 
-    void addAdvance(SourcePoint advance) {
-        pendingAdvances.add(advance);
-        nextAdvanceOffset = Math.min(nextAdvanceOffset, advance.offset());
+    /** Takes the recorded advances of all partitions. Applying one again has no effect. */
+    void setAdvances(List<SourcePoint> advances) {
+        pendingAdvances.clear();
+        advances.stream().filter(advance -> advance.partition() == index).forEach(pendingAdvances::add);
+        updateNextAdvanceOffset();
         applyAdvances(nextOffset);
     }
 
@@ -62,10 +65,14 @@ final class SourcePartition {
     void applyAdvances(long offset) {
         while (nextAdvanceOffset <= offset) {
             raiseWatermark(pendingAdvances.remove().watermarkNanos());
-            nextAdvanceOffset = pendingAdvances.isEmpty()
-                    ? Long.MAX_VALUE
-                    : pendingAdvances.element().offset();
+            updateNextAdvanceOffset();
         }
+    }
+
+    private void updateNextAdvanceOffset() {
+        nextAdvanceOffset = pendingAdvances.isEmpty()
+                ? Long.MAX_VALUE
+                : pendingAdvances.element().offset();
     }
 
     /** Records a fetch that began at {@code start} and whose accepted rows have at most {@code maxTimeNanos}. */

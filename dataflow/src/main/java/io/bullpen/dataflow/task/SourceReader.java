@@ -4,10 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.FetchedRecords;
-import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
@@ -34,7 +31,7 @@ final class SourceReader {
     private final RowBuffer buffer;
     private final RowSampler sampler;
     private @Nullable LogReader reader;
-    private int knownAdvanceCount;
+    private List<SourcePoint> knownAdvances = List.of();
     private long catalogVersion;
     private long heldVersion = -1;
     private boolean fetching;
@@ -73,12 +70,10 @@ final class SourceReader {
     void onCatalog(Catalog catalog) {
         catalogVersion = catalog.version();
         List<SourcePoint> advances = catalog.getStream(stream.table().name()).advances();
-        for (SourcePoint advance : advances.subList(knownAdvanceCount, advances.size())) {
-            partitions.stream()
-                    .filter(partition -> partition.getIndex() == advance.partition())
-                    .forEach(partition -> partition.addAdvance(advance));
+        if (!advances.equals(knownAdvances)) {
+            partitions.forEach(partition -> partition.setAdvances(advances));
+            knownAdvances = advances;
         }
-        knownAdvanceCount = advances.size();
         Runnable released = heldFetch;
         if (released != null && catalogVersion > heldVersion) {
             heldFetch = null;
@@ -148,15 +143,7 @@ final class SourceReader {
     }
 
     private void onFetchFailure(Throwable failure) {
-        boolean permanent =
-                failure instanceof LogException cause && cause.getReason() == LogException.Reason.DATA_MISSING;
-        context.scope()
-                .fail(
-                        permanent
-                                ? new QueryException(
-                                        SqlState.DATA_CORRUPTED,
-                                        "source records are no longer available: " + failure.getMessage())
-                                : failure);
+        context.scope().fail(MissingData.translateFailure("source records", failure));
     }
 
     private void onFetched(List<SourcePartition> selected, List<FetchedRecords> results, long startMillis) {

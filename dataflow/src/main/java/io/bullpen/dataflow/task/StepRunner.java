@@ -1,15 +1,10 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.plan.physical.PhysicalPlan;
-import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Step;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the stages of announced steps as their inputs arrive, oldest step first, and hands finished steps to the sink.
@@ -30,12 +24,13 @@ final class StepRunner {
     private final CheckpointStore store;
     private final Runnable progressListener;
     private final OutputRouter outputRouter;
+    private final GraphSwitcher graphs;
     private final InputCounter inputCounter;
     private final Deque<AnnouncedStep> announcedSteps = new ArrayDeque<>();
     private final Map<Long, PendingStep> pendingSteps = new HashMap<>();
 
     private Catalog catalog;
-    private @Nullable TaskGraph graph;
+
     private Position announcedEnd;
     private long finishedStep;
     private long finishedStepBytes;
@@ -57,14 +52,14 @@ final class StepRunner {
         this.store = store;
         this.progressListener = progressListener;
         outputRouter = new OutputRouter(context);
+        graphs = new GraphSwitcher(context, store, this::scheduleRun);
 
         announcedEnd = context.getCheckpoint().position();
         inputCounter = new InputCounter(context);
     }
 
-    /** Restores the graph now if there is state. Otherwise, queries can still join at the start until the first step. */
     void restoreState(List<List<ByteSlice>> filesByTask) {
-        filesByTask.forEach(files -> getGraph().restoreState(files));
+        graphs.addState(filesByTask);
     }
 
     void onCatalog(Catalog newCatalog) {
@@ -109,7 +104,14 @@ final class StepRunner {
     }
 
     long getStateBytes() {
-        return graph == null ? 0 : graph.getRetainedBytes();
+        return graphs.findGraph().map(TaskGraph::getRetainedBytes).orElse(0L);
+    }
+
+    QueryDiagnostics sampleDiagnostics() {
+        return graphs.findGraph()
+                .map(graph -> QueryDiagnostics.inspectGraph(
+                        graph, catalog, context.getSettings().maxQueryStateBytes()))
+                .orElse(QueryDiagnostics.EMPTY);
     }
 
     private PendingStep getPendingStep(long step) {
@@ -134,7 +136,7 @@ final class StepRunner {
     private boolean tryRunStage() {
         int predecessorStage = Integer.MAX_VALUE;
         for (AnnouncedStep step : announcedSteps) {
-            if (step.announcement().catalogVersion() > catalog.version()) {
+            if (step.announcement().catalogVersion() > catalog.version() || !tryPrepareGraph(step)) {
                 return false;
             }
             int stage = step.pending().getNextStage();
@@ -153,6 +155,14 @@ final class StepRunner {
             predecessorStage = stage;
         }
         return false;
+    }
+
+    private boolean tryPrepareGraph(AnnouncedStep step) {
+        Position start = step.interval().start();
+        if (graphs.isCurrent() || start.equals(step.interval().end())) {
+            return true;
+        }
+        return step.announcement().step() == finishedStep + 1 && graphs.trySwitchGraph(catalog, start);
     }
 
     private void runStage(AnnouncedStep step) {
@@ -226,31 +236,12 @@ final class StepRunner {
         }
         sink.flush();
         if (step.announcement().planChange()) {
-            graph = buildGraph(step.interval().end().timeNanos());
+            graphs.markOutdated();
         }
         progressListener.run();
     }
 
     private TaskGraph getGraph() {
-        if (graph == null) {
-            graph = buildGraph(context.getCheckpoint().position().timeNanos());
-        }
-        return graph;
-    }
-
-    private TaskGraph buildGraph(long timeNanos) {
-        List<StandingQuery> queries = catalog.listQueries(context.id().dataflowId()).stream()
-                .filter(entry -> entry.runsAt(timeNanos))
-                .map(QueryEntry::query)
-                .toList();
-        PlanCache cache = context.host().getPlanCache();
-        PhysicalPlan plan = cache.getPlan(
-                catalog.getStream(context.dataflow().table()).table(),
-                queries,
-                catalog.getPlan(context.id().dataflowId()).getChoices(timeNanos));
-        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
-        return graph == null
-                ? OperatorGraph.create(plan, referenceRows, context.id().index(), context.getTaskCount())
-                : graph.switchPlan(plan, referenceRows);
+        return graphs.findGraph().orElseThrow();
     }
 }

@@ -62,7 +62,7 @@ public final class Task {
                     }
                     CheckpointStore store = new CheckpointStore(context, stateWriter.join());
                     scope.whenDone(
-                            store.readOverlappingFiles(),
+                            store.readOverlappingFiles(id.dataflowId(), context.getCheckpoint()),
                             files ->
                                     run(new RunningTask(context, catalog, outputWriter.join(), store), catalog, files));
                 });

@@ -9,6 +9,7 @@ import java.nio.file.Path;
  * @param maxStepRows the rows that one reader releases in a step, approximately
  * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
  * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
+ * @param maxQueryStateBytes the default of a query's {@code 'max-state'}
  * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
  * @param chainLength the number of checkpoints over which all operators write a full snapshot
  * @param treeFanOut the children of a task in the progress tree; it must be the same on every worker
@@ -19,6 +20,7 @@ public record TaskSettings(
         int maxStepRows,
         long maxStepBytes,
         long maxBufferedBytes,
+        long maxQueryStateBytes,
         int maxFetchBytes,
         int chainLength,
         int treeFanOut,
@@ -31,6 +33,7 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
+                heapBytes / 2,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
                 6,
                 32,
@@ -44,6 +47,7 @@ public record TaskSettings(
                 maxStepRows,
                 maxStepBytes,
                 maxBufferedBytes,
+                maxQueryStateBytes,
                 maxFetchBytes,
                 chainLength,
                 treeFanOut,

@@ -20,7 +20,30 @@ public record TaskStatus(
         List<PartitionStatus> partitions,
         Map<Integer, Long> outputRowCounts,
         Map<TaskMetric, Long> metrics,
-        @Nullable CheckpointStatus lastCheckpoint) {
+        @Nullable CheckpointStatus lastCheckpoint,
+        QueryDiagnostics diagnostics) {
+
+    /** Creates a status without diagnostics. */
+    public TaskStatus(
+            int dataflowId,
+            int generation,
+            int taskIndex,
+            long committedNanos,
+            List<PartitionStatus> partitions,
+            Map<Integer, Long> outputRowCounts,
+            Map<TaskMetric, Long> metrics,
+            @Nullable CheckpointStatus lastCheckpoint) {
+        this(
+                dataflowId,
+                generation,
+                taskIndex,
+                committedNanos,
+                partitions,
+                outputRowCounts,
+                metrics,
+                lastCheckpoint,
+                QueryDiagnostics.EMPTY);
+    }
     /**
      * The progress of one source partition.
      *

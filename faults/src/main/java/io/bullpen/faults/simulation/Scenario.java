@@ -48,6 +48,7 @@ public final class Scenario {
                 1 << random.nextInt(1, 9),
                 1 << random.nextInt(8, 16),
                 random.nextInt(8) == 0 ? 256 : 1 << 20,
+                Long.MAX_VALUE,
                 1 << random.nextInt(8, 14),
                 random.nextInt(1, 5),
                 random.nextInt(2, 6),

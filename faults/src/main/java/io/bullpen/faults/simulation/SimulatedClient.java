@@ -53,11 +53,12 @@ final class SimulatedClient {
 
     /** Creates the tables and one query that is never dropped. Requires a leader and no faults. */
     void createSchema() {
-        simulator.awaitResult(cluster.executeStatement("""
+        simulator.awaitResult(cluster.executeStatement(
+                """
                 CREATE TABLE events (name VARCHAR NOT NULL, amount BIGINT, event_time TIMESTAMP(3) NOT NULL,
                   WATERMARK FOR event_time AS event_time - INTERVAL '%s' SECOND)
-                WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json')
-                """.formatted(random.nextInt(4) == 0 ? "4" : "0.5")));
+                WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json', 'idle-timeout' = '%s')
+                """.formatted(random.nextInt(4) == 0 ? "4" : "0.5", random.nextInt(3) == 0 ? "1 s" : "off")));
         simulator.awaitResult(
                 cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
         simulator.awaitResult(reloadReferenceTable());
@@ -65,7 +66,7 @@ final class SimulatedClient {
     }
 
     void issueStatement() {
-        int choice = random.nextInt(10);
+        int choice = random.nextInt(13);
         if (choice < 2) {
             expectAnswer(reloadReferenceTable(), () -> {});
         } else if (choice == 2) {
@@ -81,18 +82,35 @@ final class SimulatedClient {
             expectAnswer(
                     cluster.executeStatement("CREATE OR REPLACE QUERY " + query.getKey() + " AS " + replacement),
                     () -> {});
+        } else if (choice == 5 && !droppedQueries.isEmpty()) {
+            String name = droppedQueries.iterator().next();
+            droppedQueries.remove(name);
+            expectAnswer(cluster.executeStatement("DROP QUERY " + name + " PURGE"), () -> createQuery(name));
+        } else if (choice > 10) {
+            resumeQueries();
         } else {
-            String name = "query_" + queryCount++;
-            String query = drawQuery();
-            expectAnswer(cluster.executeStatement(drawCreation(name, query)), () -> droppableQueries.put(name, query));
+            createQuery("query_" + queryCount++);
         }
     }
 
+    private void createQuery(String name) {
+        String query = drawQuery();
+        expectAnswer(cluster.executeStatement(drawCreation(name, query)), () -> droppableQueries.put(name, query));
+    }
+
+    private void resumeQueries() {
+        String options = List.of("", " WITH ('max-state' = 'unlimited')", " WITH ('start' = 'latest')")
+                .get(random.nextInt(3));
+        cluster.findLeader().stream()
+                .flatMap(leader -> leader.getCatalog().queries().values().stream())
+                .filter(entry -> entry.suspension() != null)
+                .forEach(entry -> expectAnswer(
+                        cluster.executeStatement("ALTER QUERY " + entry.query().name() + " RESUME" + options),
+                        () -> {}));
+    }
+
     CompletableFuture<?> advanceWatermark(long offsetMillis) {
-        String time = Instant.ofEpochMilli(simulator.getEpochMillis() + offsetMillis)
-                .toString()
-                .replace('T', ' ')
-                .replace("Z", "");
+        String time = formatTime(offsetMillis);
         return cluster.executeStatement("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '" + time + "' FORCE");
     }
 
@@ -113,7 +131,7 @@ final class SimulatedClient {
 
     void checkAcknowledgedStatements(Catalog catalog) {
         Set<String> current = catalog.queries().values().stream()
-                .filter(entry -> entry.endNanos() == QueryEntry.NO_END)
+                .filter(QueryEntry::isCurrent)
                 .map(entry -> entry.query().name())
                 .collect(Collectors.toSet());
         if (!current.containsAll(droppableQueries.keySet()) || !Collections.disjoint(current, droppedQueries)) {
@@ -126,15 +144,23 @@ final class SimulatedClient {
         return QUERIES.get(random.nextInt(QUERIES.size()));
     }
 
+    private String formatTime(long offsetMillis) {
+        return Instant.ofEpochMilli(simulator.getEpochMillis() + offsetMillis)
+                .toString()
+                .replace('T', ' ')
+                .replace("Z", "");
+    }
+
     private String drawCreation(String name, String query) {
         String partitioning = !query.contains("GROUP BY") && random.nextInt(3) == 0 ? "time" : "auto";
-        return "CREATE QUERY %s WITH ('start' = '%s', 'partitions' = '%d', 'partitioning' = '%s') AS %s"
-                .formatted(
-                        name,
-                        random.nextInt(5) == 0 ? "earliest" : "latest",
-                        random.nextInt(1, 4),
-                        partitioning,
-                        query);
+        String start = switch (random.nextInt(4)) {
+            case 0 -> "earliest";
+            case 1 -> formatTime(random.nextInt(-8000, 2000));
+            default -> "latest";
+        };
+        String maxState = random.nextInt(5) == 0 ? "1 B" : "1 GB";
+        return "CREATE QUERY %s WITH ('start' = '%s', 'partitions' = '%d', 'partitioning' = '%s', 'max-state' = '%s') AS %s"
+                .formatted(name, start, random.nextInt(1, 4), partitioning, maxState, query);
     }
 
     private CompletableFuture<?> reloadReferenceTable() {

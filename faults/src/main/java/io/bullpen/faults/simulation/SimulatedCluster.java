@@ -127,6 +127,8 @@ public final class SimulatedCluster {
         return editCatalog(editor -> switch (statement) {
             case Statement.CreateTable table -> editor.createTable(table, _ -> {});
             case Statement.CreateQuery query -> editor.createQuery(query, "simulation", _ -> {});
+            case Statement.ResumeQuery resume -> editor.resumeQuery(resume, _ -> {});
+            case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);
             case Statement.Drop drop -> editor.dropQuery(drop, _ -> {});
             case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
             default -> throw new IllegalArgumentException("the simulation cannot execute " + sql);

@@ -10,6 +10,8 @@ import io.bullpen.plan.table.DataFormat;
  * @param id unique in the catalog and never reused
  * @param startNanos the event time of the first row that it sees; {@code Long.MIN_VALUE} for the beginning
  * @param partitionCount the partitions of its result topic
+ * @param cohort identifies the dataflow in which it started. Only queries of one cohort share state, so the state of
+ *     two dataflows can be combined without a conflict.
  */
 public record StandingQuery(
         int id,
@@ -18,13 +20,34 @@ public record StandingQuery(
         long startNanos,
         Strategy strategy,
         DataFormat format,
-        int partitionCount) {
+        int partitionCount,
+        int cohort) {
+    public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
 
-    /** Returns the task that writes {@code output}: one of those that own the output's key groups. */
+    /** Creates a query of the primary cohort. */
+    public StandingQuery(
+            int id,
+            String name,
+            LogicalPlan plan,
+            long startNanos,
+            Strategy strategy,
+            DataFormat format,
+            int partitionCount) {
+        this(id, name, plan, startNanos, strategy, format, partitionCount, PRIMARY_COHORT);
+    }
+
+    public StandingQuery withCohort(int newCohort) {
+        return new StandingQuery(id, name, plan, startNanos, strategy, format, partitionCount, newCohort);
+    }
+
+    /**
+     * Returns the task that writes {@code output}: one of those that own the output's key groups. All versions of a
+     * query have the same writer, because two writers could commit consecutive steps out of order.
+     */
     public int getWriterTask(int output, int taskCount) {
         int firstTask = KeyGroups.getOwner(KeyGroups.getFirst(Math.max(output, 0), partitionCount), taskCount);
-        return firstTask + id % Math.max(1, taskCount / partitionCount);
+        return firstTask + Math.floorMod(name.hashCode(), Math.max(1, taskCount / partitionCount));
     }
 }

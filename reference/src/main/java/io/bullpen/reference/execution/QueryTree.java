@@ -82,6 +82,9 @@ public final class QueryTree {
             long endNanos = queries.get(node.queryIndex()).endNanos();
             node.operator().processRows(input.rows(), Math.min(watermarkNanos, endNanos), output);
             if (node.children().isEmpty()) {
+                long outputStartNanos = queries.get(node.queryIndex()).outputStartNanos();
+                output.rows().removeIf(row -> row.timeNanos() < outputStartNanos);
+                output.removedRows().removeIf(removed -> removed.row().timeNanos() < outputStartNanos);
                 outputs[node.queryIndex()] = output;
             } else {
                 runNodes(node.children().values(), output, watermarkNanos, outputs);

@@ -42,11 +42,11 @@ public record SourceSnapshot(StreamTable table, List<OffsetRange> ranges, List<S
         return new SourceSnapshot(stream.table(), ranges, advances);
     }
 
-    /** Returns the lowest point at which a dataflow began to read {@code partition} of {@code table}. */
+    /** Returns the lowest point at which a query began to read {@code partition} of {@code table}. */
     public static Optional<SourcePoint> findFirstPoint(Catalog catalog, String table, int partition) {
-        return catalog.dataflows().values().stream()
-                .filter(dataflow -> dataflow.table().equals(table))
-                .map(dataflow -> dataflow.startPoints().stream()
+        return catalog.queries().values().stream()
+                .filter(entry -> entry.query().plan().findStream().name().equals(table))
+                .map(entry -> catalog.listStartPoints(entry).stream()
                         .filter(point -> point.partition() == partition)
                         .findFirst()
                         .orElse(new SourcePoint(partition, 0, Long.MIN_VALUE)))

@@ -50,6 +50,6 @@ public record QueryVersions(List<QueryEntry> entries) {
     }
 
     boolean isDropped() {
-        return getNewest().endNanos() != QueryEntry.NO_END;
+        return !getNewest().isCurrent();
     }
 }

@@ -15,10 +15,20 @@ import io.bullpen.runtime.expression.RowIndex;
 import io.bullpen.runtime.expression.RowSelector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Appends the columns of the reference row with each row's key. A single VARCHAR key is looked up once per value. */
 public final class LookupJoinOperator implements Operator {
+    private static final int MAX_SAMPLE_LENGTH = 64;
+
     private final PhysicalOperator.LookupJoin join;
+    private final BoundColumns keyColumns;
     private final LookupTable table;
     private final BatchConsumer matcher;
     private final FilterOperator filter;
@@ -28,16 +38,26 @@ public final class LookupJoinOperator implements Operator {
     private final int[] matchedRows = new int[Vector.BATCH_CAPACITY];
     private final IntArrayList unmatchedRows = new IntArrayList();
     private int[] matchesByValueId = {};
+    private final SequencedSet<String> droppedKeys = new LinkedHashSet<>();
+    private long droppedCount;
+    private boolean sampleRequested = true;
 
     public LookupJoinOperator(
             PhysicalOperator.LookupJoin join, LookupTable table, ExpressionScope input, BatchConsumer downstream) {
         this.join = join;
         this.table = table;
+        keyColumns = new BoundColumns(join.keys(), input);
         filter = new FilterOperator(input, join.outer() ? this::selectAllRows : this::selectMatchedRows, downstream);
         Expression firstKey = join.keys().getFirst();
         matcher = join.keys().size() == 1 && firstKey.type().kind() == TypeKind.VARCHAR
                 ? createStringMatcher(input.bindDistinctStrings(firstKey))
-                : createRowMatcher(new BoundColumns(join.keys(), input));
+                : createRowMatcher(keyColumns);
+    }
+
+    /** Returns what an inner join has dropped so far. Each call lets the next batch that drops rows sample their keys. */
+    public DroppedRows sampleDroppedRows() {
+        sampleRequested = true;
+        return new DroppedRows(join.table().name(), droppedCount, List.copyOf(droppedKeys));
     }
 
     @Override
@@ -87,7 +107,29 @@ public final class LookupJoinOperator implements Operator {
             matches[count] = match;
             count += ~match >>> 31;
         }
+        droppedCount += rowCount - count;
+        if (sampleRequested && count < rowCount) {
+            sampleFirstDroppedKey(count);
+        }
         return new RowSelector.Selection(matchedRows, count);
+    }
+
+    private void sampleFirstDroppedKey(int matchedCount) {
+        int row = IntStream.range(0, matchedCount)
+                .filter(index -> matchedRows[index] != index)
+                .findFirst()
+                .orElse(matchedCount);
+        String key = Arrays.stream(keyColumns.readVectors())
+                .map(column -> Objects.toString(column.getObject(row), "NULL"))
+                .collect(Collectors.joining("|"));
+        droppedKeys.addFirst(
+                key.length() > MAX_SAMPLE_LENGTH
+                        ? key.substring(0, key.offsetByCodePoints(MAX_SAMPLE_LENGTH, -1)) + "..."
+                        : key);
+        if (droppedKeys.size() > DroppedRows.MAX_SAMPLE_COUNT) {
+            droppedKeys.removeLast();
+        }
+        sampleRequested = false;
     }
 
     private RowSelector.Selection selectAllRows(int rowCount) {

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.rows.RowEdit;
@@ -65,6 +66,15 @@ public final class CatalogEditor {
         return enqueueStatement(notices, context -> QueryRemoval.dropQuery(context, statement));
     }
 
+    public CompletableFuture<Catalog> resumeQuery(Statement.ResumeQuery statement, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> QueryResumption.resumeQuery(context, statement, this::getTail));
+    }
+
+    /** Performs the {@code PURGE} of {@code statement}, once its object has left the catalog. */
+    public CompletableFuture<Void> purgeTopics(Statement.Drop statement) {
+        return enqueueStatement(_ -> {}, context -> OutputTopics.purgeTopics(context, statement));
+    }
+
     public CompletableFuture<Catalog> advanceWatermark(Statement.AdvanceWatermark statement, Consumer<String> notices) {
         return enqueueStatement(notices, context -> WatermarkChanges.advanceWatermark(context, statement));
     }
@@ -77,12 +87,21 @@ public final class CatalogEditor {
 
     private synchronized <T> CompletableFuture<T> enqueueStatement(
             Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
-        CompletableFuture<T> result = lastStatement.thenComposeAsync(
-                _ -> statement.apply(
-                        new ChangeContext(control, log, namespace, clock, executor, control.getCatalog(), notices)),
-                executor);
+        CompletableFuture<T> result = lastStatement.thenComposeAsync(_ -> runStatement(notices, statement), executor);
         lastStatement = result.handle((_, _) -> null);
         return result.copy();
+    }
+
+    /** Each repetition follows a merge or a suspension, and only statements can add to those that are possible. */
+    private <T> CompletableFuture<T> runStatement(
+            Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+        return statement
+                .apply(new ChangeContext(control, log, namespace, clock, executor, control.getCatalog(), notices))
+                .exceptionallyComposeAsync(
+                        failure -> Scope.unwrapFailure(failure) instanceof CatalogChangedException
+                                ? runStatement(notices, statement)
+                                : CompletableFuture.failedFuture(failure),
+                        executor);
     }
 
     private StreamTail getTail(StreamEntry stream) {

@@ -2,16 +2,19 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.ReplayMark;
 import io.bullpen.cluster.coordinator.ClusterControl;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -45,9 +48,12 @@ record ChangeContext(
     /** Holds one dataflow, and records what {@code update} computes from the latest catalog and the earliest cut. */
     CompletableFuture<Catalog> recordAtCut(int dataflowId, BiFunction<Catalog, Long, List<CatalogChange>> update) {
         return recordAtCut(
-                new ClusterControl.Hold.Steps(dataflow -> dataflow.id() == dataflowId),
-                (latest, earliestCutNanos) ->
-                        CompletableFuture.completedFuture(update.apply(latest, earliestCutNanos)));
+                new ClusterControl.Hold.Steps(dataflow -> dataflow.id() == dataflowId), (latest, earliestCutNanos) -> {
+                    if (!latest.dataflows().containsKey(dataflowId)) {
+                        throw new CatalogChangedException();
+                    }
+                    return CompletableFuture.completedFuture(update.apply(latest, earliestCutNanos));
+                });
     }
 
     /** Runs {@code update}, unless the definitions that the statement was validated against have changed. */
@@ -57,12 +63,31 @@ record ChangeContext(
                     || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
                     || !CatalogLookup.listCurrentQueries(latest).equals(CatalogLookup.listCurrentQueries(catalog))) {
-                throw new QueryException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the catalog changed during the statement; run it again");
+                throw new CatalogChangedException();
             }
             return update.computeChanges(latest, earliestCutNanos);
         });
+    }
+
+    /** Returns every known mark of stream {@code table}: the recorded ones, and those of its queries and dataflows. */
+    List<ReplayMark> listMarks(String table) {
+        List<ReplayMark> marks = new ArrayList<>(catalog.getStream(table).marks());
+        for (DataflowEntry dataflow : CatalogLookup.listDataflows(catalog, table)) {
+            marks.addAll(control.getStatus().listMarks(dataflow));
+            catalog.listQueries(dataflow.id()).stream()
+                    .filter(entry -> !entry.startPoints().isEmpty())
+                    .forEach(entry -> marks.add(
+                            new ReplayMark(dataflow.id(), entry.query().startNanos(), entry.startPoints())));
+        }
+        return marks;
+    }
+
+    /** Completes a {@code DROP} of an object that does not exist. */
+    CompletableFuture<Catalog> skipDrop(Statement.Drop statement) {
+        return statement.purge()
+                ? CompletableFuture.completedFuture(catalog)
+                : skipStatement("%s \"%s\" does not exist"
+                        .formatted(statement.kind().name().toLowerCase(Locale.ROOT), statement.name()));
     }
 
     /** Completes a statement that {@code IF EXISTS} or {@code IF NOT EXISTS} makes a no-op. */

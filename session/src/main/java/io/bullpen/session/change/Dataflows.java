@@ -48,7 +48,7 @@ final class Dataflows {
                 sideOutputRanges.put(point.partition(), range);
             }
         }
-        return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, null, null);
+        return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, List.of(), null, null);
     }
 
     static void checkHealthy(DataflowEntry dataflow) {

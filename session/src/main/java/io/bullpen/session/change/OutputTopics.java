@@ -1,45 +1,92 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.Namespace;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Futures;
+import io.bullpen.sql.Statement;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the topics of results and side outputs. */
+/** Creates and deletes the topics of results and side outputs. Only {@code PURGE} deletes a topic that has records. */
 final class OutputTopics {
-    static final long UNLIMITED_RETENTION = -1;
-
-    private static final int MAX_MESSAGE_BYTES = 8 << 20;
+    private static final long UNLIMITED_RETENTION = -1;
 
     private OutputTopics() {}
 
-    /**
-     * Creates {@code topic}, which nothing in the catalog uses, after deleting what a dropped object left there.
-     *
-     * @param retentionMillis null for the broker's default
-     */
-    static CompletableFuture<Void> createEmptyTopic(
-            ChangeContext context, String topic, int partitionCount, @Nullable Long retentionMillis) {
+    static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
+        String topic = context.namespace().getResultTopic(draft.name());
+        return deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, draft.name())
+                .thenCompose(_ -> context.log()
+                        .createTopic(
+                                topic,
+                                draft.partitionCount(),
+                                buildConfiguration(draft.options().retentionMillis())));
+    }
+
+    static CompletableFuture<List<Void>> createSideOutputs(ChangeContext context, String table) {
+        return Futures.collectAll(listSideOutputs(context.namespace(), table).stream()
+                .map(topic -> deleteIfEmpty(context, topic, Statement.ObjectKind.TABLE, table)
+                        .thenCompose(_ -> context.log().createTopic(topic, 1, buildConfiguration(UNLIMITED_RETENTION))))
+                .toList());
+    }
+
+    /** Deletes the output topics of the dropped object that {@code statement} names. */
+    static CompletableFuture<Void> purgeTopics(ChangeContext context, Statement.Drop statement) {
+        String name = statement.name();
+        if (statement.kind() == Statement.ObjectKind.QUERY) {
+            QueryRemoval.checkHasEnded(context.catalog(), name);
+            return deleteTopics(context, List.of(context.namespace().getResultTopic(name)));
+        }
+        TableChanges.checkNameIsFree(context.catalog(), name);
+        return deleteTopics(context, listSideOutputs(context.namespace(), name));
+    }
+
+    private static List<String> listSideOutputs(Namespace namespace, String table) {
+        return List.of(
+                namespace.getLatePartition(table).topic(),
+                namespace.getRejectedPartition(table).topic());
+    }
+
+    /** A null {@code retentionMillis} selects the broker's default. */
+    private static Map<String, String> buildConfiguration(@Nullable Long retentionMillis) {
         Map<String, String> configuration = new TreeMap<>();
         configuration.put("cleanup.policy", "delete");
-        configuration.put("max.message.bytes", Integer.toString(MAX_MESSAGE_BYTES));
         if (retentionMillis != null) {
             configuration.put("retention.ms", retentionMillis.toString());
             configuration.put("retention.bytes", Long.toString(UNLIMITED_RETENTION));
         }
-        return context.log()
-                .describeTopic(topic)
-                .thenCompose(existing ->
-                        existing.isPresent() ? deleteTopic(context, topic) : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> context.log().createTopic(topic, partitionCount, configuration));
+        return configuration;
     }
 
-    /** The empty transaction fails on a deposed leader, whose catalog may lack a query that now uses the topic. */
-    private static CompletableFuture<Void> deleteTopic(ChangeContext context, String topic) {
+    /** An empty topic may have other settings than the new one needs. A topic with records fails the statement. */
+    private static CompletableFuture<Void> deleteIfEmpty(
+            ChangeContext context, String topic, Statement.ObjectKind kind, String name) {
+        return context.log().describeTopic(topic).thenCompose(existing -> {
+            if (existing.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return context.log().listOffsets(topic).thenCompose(offsets -> {
+                if (offsets.stream().anyMatch(range -> range.start() < range.end())) {
+                    throw new QueryException(
+                            SqlState.DUPLICATE_OBJECT,
+                            ("topic \"%s\" still holds the records of an earlier %s; choose another name, or delete them with"
+                                            + " DROP %s \"%s\" PURGE")
+                                    .formatted(topic, kind.name().toLowerCase(Locale.ROOT), kind, name));
+                }
+                return deleteTopics(context, List.of(topic));
+            });
+        });
+    }
+
+    /** The empty transaction fails on a deposed leader, whose catalog may lack an object that now uses the topics. */
+    private static CompletableFuture<Void> deleteTopics(ChangeContext context, List<String> topics) {
         return context.recordChanges(List.of())
-                .thenCompose(_ -> context.log().deleteTopic(topic))
-                .thenRun(() ->
-                        context.notices().accept("deleted the earlier contents of topic \"%s\"".formatted(topic)));
+                .thenCompose(_ -> CompletableFuture.allOf(
+                        topics.stream().map(context.log()::deleteTopic).toArray(CompletableFuture<?>[]::new)));
     }
 }

@@ -4,17 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.plan.expression.Window;
-import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.plan.logical.LogicalPlan;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ValueText;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code CREATE OR REPLACE QUERY}: the old version ends and the new one starts at one cut, on the same topic. */
@@ -24,20 +16,17 @@ final class QueryReplacement {
     static CompletableFuture<Catalog> replaceQuery(ChangeContext context, QueryEntry old, QueryDraft draft) {
         Dataflows.checkHealthy(CatalogLookup.getDataflow(context.catalog(), old));
         checkCompatible(old, draft);
-        int queryId = context.catalog().nextId();
-        List<Window> windows = Stream.of(old.query().plan(), draft.plan())
-                .flatMap(QueryReplacement::findWindows)
-                .toList();
         return context.recordAtCut(old.dataflowId(), (_, earliestCutNanos) -> {
-                    long cutNanos = CutTimes.findWindowBoundary(
-                            Math.max(earliestCutNanos, old.query().startNanos()), windows);
-                    return List.of(
-                            QueryRemoval.endQuery(old, cutNanos), createSuccessor(old, draft, queryId, cutNanos));
+                    CutTimes.Replacement cut = CutTimes.planReplacement(old, draft.plan(), earliestCutNanos);
+                    // A version whose output would begin at or after the switch has nothing left to do.
+                    long endNanos = cut.switchNanos() > old.outputStartNanos() ? cut.switchNanos() : earliestCutNanos;
+                    return QueryVersion.createSuccessor(
+                                    old, draft, cut.switchNanos(), QueryRemoval.endQuery(old, endNanos))
+                            .listChanges(context, CatalogLookup.getDataflow(context.catalog(), old), cut.startNanos());
                 })
                 .thenApply(catalog -> {
-                    long cutNanos = CatalogLookup.requireQuery(catalog, draft.name())
-                            .query()
-                            .startNanos();
+                    long cutNanos =
+                            CatalogLookup.requireQuery(catalog, draft.name()).outputStartNanos();
                     String time = cutNanos == Long.MIN_VALUE
                             ? "the beginning"
                             : "event time " + ValueText.formatTimestamp(cutNanos);
@@ -45,15 +34,6 @@ final class QueryReplacement {
                             .accept("the new definition of \"%s\" applies from %s".formatted(draft.name(), time));
                     return catalog;
                 });
-    }
-
-    private static QueryEntry createSuccessor(QueryEntry old, QueryDraft draft, int queryId, long startNanos) {
-        SortedMap<String, String> options = new TreeMap<>(old.options());
-        options.remove("partitioning");
-        options.putAll(draft.options().written());
-        StandingQuery query = draft.withOutputOf(old.query()).toQuery(queryId, startNanos);
-        return new QueryEntry(
-                query, old.dataflowId(), QueryEntry.NO_END, old.topic(), draft.sql(), old.owner(), options);
     }
 
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
@@ -81,12 +61,5 @@ final class QueryReplacement {
                     "a replacement cannot change the %s of a query from %s to %s; drop the query and create it again"
                             .formatted(property, oldValue, newValue));
         }
-    }
-
-    private static Stream<Window> findWindows(LogicalPlan plan) {
-        return plan.listNodes().stream()
-                .flatMap(node -> node instanceof LogicalNode.WindowAggregate aggregate
-                        ? Stream.of(aggregate.window())
-                        : Stream.empty());
     }
 }

@@ -7,7 +7,6 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -16,6 +15,7 @@ import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.TopicSample;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.lexer.Intervals;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +52,8 @@ final class TableChanges {
     CompletableFuture<Catalog> dropTable(Statement.Drop statement) {
         Catalog catalog = context.catalog();
         String name = statement.name();
-        if (CatalogLookup.findTable(catalog, name).isEmpty() && statement.ifExists()) {
-            return context.skipStatement("table \"%s\" does not exist".formatted(name));
+        if (CatalogLookup.findTable(catalog, name).isEmpty() && (statement.ifExists() || statement.purge())) {
+            return context.skipDrop(statement);
         }
         checkNoReaders(CatalogLookup.requireTable(catalog, name).name());
         return Dataflows.removeDataflows(context, CatalogLookup.listDataflows(catalog, name))
@@ -77,13 +77,14 @@ final class TableChanges {
     private CompletableFuture<Catalog> createStream(StreamTable table, TopicDescription topic) {
         StreamEntry entry = new StreamEntry(
                 bindPartitionCount(table, topic.partitionCount()),
+                Intervals.tryParseDuration(table.options().getOrDefault("idle-timeout", "off")),
                 topic.id(),
                 topic.partitionCount(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                List.of());
         return TopicSample.checkDefinition(context.log(), context.executor(), entry, context.notices())
-                .thenCompose(_ -> createSideOutput(context.namespace().getLatePartition(table.name())))
-                .thenCompose(_ -> createSideOutput(context.namespace().getRejectedPartition(table.name())))
+                .thenCompose(_ -> OutputTopics.createSideOutputs(context, table.name()))
                 .thenCompose(_ -> {
                     if (!topic.logAppendTime() && table.maxFutureSkewNanos() != null) {
                         context.notices()
@@ -94,10 +95,6 @@ final class TableChanges {
                     }
                     return context.recordChanges(List.of(entry));
                 });
-    }
-
-    private CompletableFuture<Void> createSideOutput(LogPartition partition) {
-        return OutputTopics.createEmptyTopic(context, partition.topic(), 1, OutputTopics.UNLIMITED_RETENTION);
     }
 
     private void checkNoReaders(String table) {
@@ -118,7 +115,7 @@ final class TableChanges {
     }
 
     private static String describeReader(QueryEntry entry) {
-        return entry.endNanos() == QueryEntry.NO_END
+        return entry.isCurrent()
                 ? entry.query().name()
                 : "%s (a dropped or replaced version, needed for event times before %s)"
                         .formatted(entry.query().name(), ValueText.formatTimestamp(entry.endNanos()));

@@ -65,9 +65,7 @@ public final class CatalogLookup {
 
     /** Returns the queries that are neither dropped nor replaced. */
     public static List<QueryEntry> listCurrentQueries(Catalog catalog) {
-        return catalog.queries().values().stream()
-                .filter(entry -> entry.endNanos() == QueryEntry.NO_END)
-                .toList();
+        return catalog.queries().values().stream().filter(QueryEntry::isCurrent).toList();
     }
 
     /** Returns the current queries with which {@code plan} can share operators. */

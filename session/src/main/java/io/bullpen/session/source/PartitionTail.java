@@ -18,15 +18,36 @@ final class PartitionTail {
     private long newestNanos = Long.MIN_VALUE;
     private long watermarkNanos = Long.MIN_VALUE;
 
+    /** A bound on the capped event times of skipped records: the cap of their first scanned successor. */
+    private long skippedCapNanos = Long.MIN_VALUE;
+
     PartitionTail(int partition, long latenessNanos) {
         this.partition = partition;
         this.latenessNanos = latenessNanos;
     }
 
     /** Returns the last {@code maxRecords} offsets of {@code available}, without those already scanned. */
-    OffsetRange selectRange(OffsetRange available, int maxRecords) {
-        return new OffsetRange(
-                Math.max(nextOffset, Math.max(available.start(), available.end() - maxRecords)), available.end());
+    OffsetRange startScan(OffsetRange available, int maxRecords) {
+        long startOffset = Math.max(nextOffset, available.start());
+        if (startOffset < available.end() - maxRecords) {
+            startOffset = available.end() - maxRecords;
+            skippedCapNanos = Long.MAX_VALUE;
+        }
+        return new OffsetRange(startOffset, available.end());
+    }
+
+    /** Returns true if no skipped record can have a newer event time, given that log timestamps do not decrease. */
+    boolean isExact() {
+        return skippedCapNanos <= newestNanos;
+    }
+
+    /** Discards what has been scanned. */
+    void reset() {
+        futureRows.clear();
+        nextOffset = 0;
+        newestNanos = Long.MIN_VALUE;
+        watermarkNanos = Long.MIN_VALUE;
+        skippedCapNanos = Long.MIN_VALUE;
     }
 
     void addRecord(long offset, RecordClassifier.Kind kind, RecordClassifier classifier) {
@@ -35,6 +56,7 @@ final class PartitionTail {
             watermarkNanos =
                     Math.max(watermarkNanos, Math.min(timeNanos, subtractLateness(classifier.getTimeCapNanos())));
         } else if (kind == RecordClassifier.Kind.ROW) {
+            skippedCapNanos = Math.min(skippedCapNanos, classifier.getTimeCapNanos());
             newestNanos = Math.max(newestNanos, Math.min(timeNanos, classifier.getTimeCapNanos()));
             if (timeNanos > newestNanos && futureRows.ceilingKey(timeNanos) == null) {
                 futureRows.put(timeNanos, new SourcePoint(partition, offset, watermarkNanos));

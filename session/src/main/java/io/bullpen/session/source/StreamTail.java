@@ -10,14 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * Finds where a query with {@code 'start' = 'latest'} begins. It scans a bounded number of the newest records, and
- * never the same offset twice. One operation runs at a time.
+ * continues from there in later statements. One operation runs at a time.
  */
 public final class StreamTail {
     private static final int MAX_SCAN_RECORDS = 1 << 18;
+    private static final int MAX_EXTENDED_SCAN_RECORDS = 1 << 22;
     private static final int MIN_PARTITION_RECORDS = 1 << 10;
     /** A stream is live if its newest event time is at most this far behind the clock. */
     private static final long LIVE_DELAY_NANOS = 1_000_000_000L;
@@ -51,17 +53,39 @@ public final class StreamTail {
      * Returns a time above the newest capped event time and at least the table watermark, or {@code Long.MIN_VALUE}
      * if there is neither.
      */
-    public CompletableFuture<Long> scanLatestNanos(StreamEntry stream, long nowNanos) {
-        return log.listOffsets(stream.table().topic())
-                .thenComposeAsync(offsets -> scanNewRecords(stream, offsets), executor)
-                .thenApply(_ -> {
-                    long newestNanos = findNewestNanos();
-                    boolean live = stream.table().maxFutureSkewNanos() != null
-                            && newestNanos >= nowNanos - LIVE_DELAY_NANOS
-                            && newestNanos <= nowNanos + LIVE_DELAY_NANOS;
-                    liveUntilNanos = live ? nowNanos + LIVE_VALIDITY_NANOS : Long.MIN_VALUE;
-                    return computeLatestNanos(stream);
-                });
+    private CompletableFuture<Long> scanLatestNanos(StreamEntry stream, long nowNanos) {
+        return scanNewRecords(stream, MAX_SCAN_RECORDS).thenApply(_ -> {
+            long newestNanos = findNewestNanos();
+            boolean live = stream.table().maxFutureSkewNanos() != null
+                    && newestNanos >= nowNanos - LIVE_DELAY_NANOS
+                    && newestNanos <= nowNanos + LIVE_DELAY_NANOS;
+            liveUntilNanos = live ? nowNanos + LIVE_VALIDITY_NANOS : Long.MIN_VALUE;
+            return computeLatestNanos(stream);
+        });
+    }
+
+    /**
+     * As {@link #scanLatestNanos}, for a new dataflow, which also needs the watermarks. A partition whose watermark may
+     * depend on a record before the scan is scanned again from an earlier offset.
+     */
+    public CompletableFuture<Long> scanWatermarks(StreamEntry stream, long nowNanos, Consumer<String> notices) {
+        return scanLatestNanos(stream, nowNanos).thenCompose(latestNanos -> {
+            if (partitions.stream().allMatch(PartitionTail::isExact)) {
+                return CompletableFuture.completedFuture(latestNanos);
+            }
+            partitions.stream().filter(partition -> !partition.isExact()).forEach(PartitionTail::reset);
+            return scanNewRecords(stream, MAX_EXTENDED_SCAN_RECORDS).thenApply(_ -> {
+                if (!partitions.stream().allMatch(PartitionTail::isExact)) {
+                    notices.accept(
+                            ("'latest' ignores event times before the last %d records of topic \"%s\"; set 'start' to a"
+                                            + " timestamp if an earlier record is newer than all of those")
+                                    .formatted(
+                                            MAX_EXTENDED_SCAN_RECORDS,
+                                            stream.table().topic()));
+                }
+                return computeLatestNanos(stream);
+            });
+        });
     }
 
     /** Returns where a new dataflow reads from. {@code startNanos} is at least the result of the last scan. */
@@ -71,21 +95,18 @@ public final class StreamTail {
                 .toList();
     }
 
-    /** Returns the watermark before the offset of {@code point}, including the advances recorded up to there. */
-    public static long computeWatermark(StreamEntry stream, SourcePoint point) {
-        return stream.advances().stream()
-                .filter(advance -> advance.partition() == point.partition() && advance.offset() <= point.offset())
-                .mapToLong(SourcePoint::watermarkNanos)
-                .reduce(point.watermarkNanos(), Math::max);
+    private CompletableFuture<Void> scanNewRecords(StreamEntry stream, int maxTotalRecords) {
+        return log.listOffsets(stream.table().topic())
+                .thenComposeAsync(offsets -> scanOffsets(stream, offsets, maxTotalRecords), executor);
     }
 
-    private CompletableFuture<Void> scanNewRecords(StreamEntry stream, List<OffsetRange> offsets) {
+    private CompletableFuture<Void> scanOffsets(StreamEntry stream, List<OffsetRange> offsets, int maxTotalRecords) {
         while (partitions.size() < offsets.size()) {
             partitions.add(new PartitionTail(partitions.size(), stream.table().latenessNanos()));
         }
-        int maxRecords = Math.max(MIN_PARTITION_RECORDS, MAX_SCAN_RECORDS / offsets.size());
+        int maxRecords = Math.max(MIN_PARTITION_RECORDS, maxTotalRecords / offsets.size());
         List<OffsetRange> ranges = IntStream.range(0, offsets.size())
-                .mapToObj(index -> partitions.get(index).selectRange(offsets.get(index), maxRecords))
+                .mapToObj(index -> partitions.get(index).startScan(offsets.get(index), maxRecords))
                 .toList();
         TopicScanner.Visitor visitor = (partition, offset, kind, classifier) ->
                 partitions.get(partition).addRecord(offset, kind, classifier);
@@ -105,7 +126,7 @@ public final class StreamTail {
     private long computeLatestNanos(StreamEntry stream) {
         long newestNanos = findNewestNanos();
         long watermarkNanos = partitions.stream()
-                .mapToLong(partition -> computeWatermark(stream, partition.getEndPoint()))
+                .mapToLong(partition -> stream.computeWatermark(partition.getEndPoint()))
                 .min()
                 .orElseThrow();
         return newestNanos == Long.MIN_VALUE ? watermarkNanos : Math.max(newestNanos + 1, watermarkNanos);

@@ -26,16 +26,7 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
     }
 
     public static DataflowProgress of(DataflowEntry dataflow, ClusterStatus status) {
-        Generation generation = dataflow.generation();
-        return new DataflowProgress(
-                dataflow,
-                status.workers().stream()
-                        .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
-                        .flatMap(worker -> worker.tasks().stream())
-                        .filter(task -> task.dataflowId() == dataflow.id()
-                                && generation != null
-                                && task.generation() == generation.number())
-                        .toList());
+        return new DataflowProgress(dataflow, status.listTasks(dataflow));
     }
 
     public State getState() {

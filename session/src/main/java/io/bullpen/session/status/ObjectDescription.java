@@ -1,11 +1,11 @@
 package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Column;
 import io.bullpen.formats.AvroSchemas;
 import io.bullpen.plan.physical.StandingQuery;
@@ -14,9 +14,9 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.rows.TableVersion;
-import io.bullpen.session.source.StreamTail;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
+import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.Statement;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -96,15 +96,18 @@ public final class ObjectDescription {
         addProperty("partitions", query.partitionCount());
         addProperty("format", StatusViews.formatConstant(query.format()));
         addProperty("start time", StatusViews.formatTime(query.startNanos(), "the beginning"));
+        if (entry.outputStartNanos() > query.startNanos()) {
+            addProperty("output start time", ValueText.formatTimestamp(entry.outputStartNanos()));
+        }
         addProperty("sql", entry.sql());
         addAvroSchema(query.format(), query.name(), query.plan().columns());
-        addStartPoints(CatalogLookup.getDataflow(catalog, entry));
+        addStartPoints(entry);
     }
 
-    private void addStartPoints(DataflowEntry dataflow) {
-        for (SourcePoint point : dataflow.startPoints()) {
-            String watermark = StatusViews.formatTime(
-                    StreamTail.computeWatermark(catalog.getStream(dataflow.table()), point), "none");
+    private void addStartPoints(QueryEntry entry) {
+        StreamEntry stream = catalog.getStream(entry.query().plan().findStream().name());
+        for (SourcePoint point : catalog.listStartPoints(entry)) {
+            String watermark = StatusViews.formatTime(stream.computeWatermark(point), "none");
             rows.add(new Row(
                     "start",
                     "partition " + point.partition(),

@@ -59,14 +59,14 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
     }
 
     public ResultTable listQueries() {
-        record Row(QueryEntry entry, DataflowProgress progress) {}
-        List<Row> rows = CatalogLookup.listCurrentQueries(catalog).stream()
+        List<QueryProgress> rows = CatalogLookup.listCurrentQueries(catalog).stream()
                 .sorted(Comparator.comparing(entry -> entry.query().name()))
-                .map(entry -> new Row(entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)))
+                .map(entry -> new QueryProgress(
+                        entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)))
                 .toList();
         return new ResultTableBuilder<>(rows)
                 .addText("name", row -> row.entry().query().name())
-                .addText("state", row -> formatConstant(row.progress().getState()))
+                .addText("state", QueryProgress::formatState)
                 .addText(
                         "strategy",
                         row -> Planner.formatStrategy(row.entry().query().strategy()))
@@ -77,7 +77,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addInteger(
                         "rows",
                         row -> row.progress().countRows(row.entry().query().id()))
-                .addText("detail", row -> row.progress().explainState())
+                .addText("detail", QueryProgress::explainState)
                 .build();
     }
 

@@ -1,0 +1,16 @@
+package io.bullpen.catalog;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An entry of a stream's sparse index from event time to offsets.
+ *
+ * @param dataflowId the dataflow that has read these offsets
+ * @param points for each partition, a point no later than its first accepted row at or after {@code timeNanos}
+ */
+public record ReplayMark(int dataflowId, long timeNanos, List<SourcePoint> points) {
+    public Optional<SourcePoint> findPoint(int partition) {
+        return points.stream().filter(point -> point.partition() == partition).findFirst();
+    }
+}

@@ -1,0 +1,165 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Merge;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.data.Position;
+import io.bullpen.environment.Scope;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges each catch-up dataflow into the primary dataflow of its stream, one at a time.
+ *
+ * <ol>
+ *   <li>Under a hold of both, it records a pending {@link Merge} at the position of the one that is ahead.
+ *   <li>Both stop there, and the catch-up dataflow takes a checkpoint. That commits all of its output.
+ *   <li>One transaction records the checkpoint, moves the queries and removes the catch-up dataflow.
+ *   <li>The primary's tasks add the state in that checkpoint to their own, and continue in the same generation.
+ * </ol>
+ *
+ * <p>The primary waits in step 2, so a merge that takes too long is canceled and tried again later.
+ */
+final class DataflowMerger {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataflowMerger.class);
+    private static final int POLL_MILLIS = 25;
+    private static final long MAX_LAG_NANOS = 500_000_000;
+    private static final int FIRST_TIMEOUT_MILLIS = 1000;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+    /** Failed attempts delay the primary for at most the inverse of this share of the time. */
+    private static final int BACKOFF_PER_TIMEOUT = 10;
+
+    private final ClusterControl control;
+    private final NodeEnvironment environment;
+    private final Scope term;
+    private int failureCount;
+    private long proposedMillis;
+    private long nextAttemptMillis = Long.MIN_VALUE;
+
+    DataflowMerger(ClusterControl control, NodeEnvironment environment, Scope term) {
+        this.control = control;
+        this.environment = environment;
+        this.term = term;
+        proposedMillis = term.getElapsedMillis();
+    }
+
+    void start() {
+        term.repeatWithDelay(POLL_MILLIS, this::advanceMerges);
+    }
+
+    private CompletableFuture<?> advanceMerges() {
+        Collection<DataflowEntry> dataflows = control.getCatalog().dataflows().values();
+        for (DataflowEntry primary : dataflows) {
+            for (Merge merge : primary.merges()) {
+                if (merge.isPending()) {
+                    return resolveMerge(primary, merge);
+                }
+                if (control.getStatus().findCheckpoint(primary).timeNanos() > merge.timeNanos()) {
+                    return removeMerge(primary, merge);
+                }
+            }
+        }
+        for (DataflowEntry primary : dataflows) {
+            for (DataflowEntry source : dataflows) {
+                if (term.getElapsedMillis() >= nextAttemptMillis && canMerge(source, primary)) {
+                    return proposeMerge(source.id(), primary.id());
+                }
+            }
+        }
+        return CompletableFuture.allOf();
+    }
+
+    private boolean canMerge(DataflowEntry source, DataflowEntry primary) {
+        if (source.primary() || !primary.primary() || !source.table().equals(primary.table())) {
+            return false;
+        }
+        ClusterStatus status = control.getStatus();
+        long sourceNanos = status.findCommittedNanos(source);
+        return status.isRunning(source)
+                && status.isRunning(primary)
+                && sourceNanos >= primary.startNanos()
+                && sourceNanos + MAX_LAG_NANOS >= status.findCommittedNanos(primary)
+                && hasCommittedSideOutputs(source, status.findCheckpoint(source));
+    }
+
+    private static boolean hasCommittedSideOutputs(DataflowEntry source, ReplayMark checkpoint) {
+        return source.sideOutputRanges().entrySet().stream()
+                .allMatch(range -> checkpoint
+                        .findPoint(range.getKey())
+                        .filter(point -> point.offset() >= range.getValue().end())
+                        .isPresent());
+    }
+
+    private CompletableFuture<?> proposeMerge(int sourceId, int primaryId) {
+        return control.recordAtCut(
+                dataflow -> dataflow.id() == sourceId || dataflow.id() == primaryId, (catalog, cutNanos) -> {
+                    DataflowEntry source = catalog.dataflows().get(sourceId);
+                    DataflowEntry primary = catalog.dataflows().get(primaryId);
+                    if (source == null || primary == null) {
+                        return List.of();
+                    }
+                    proposedMillis = term.getElapsedMillis();
+                    long timeNanos = Math.max(cutNanos, Math.max(source.startNanos(), primary.startNanos()));
+                    return List.of(primary.withMerge(new Merge(sourceId, timeNanos, null)));
+                });
+    }
+
+    /** Reads the position topic, because a heartbeat would report the checkpoint up to 400 ms later. */
+    private CompletableFuture<?> resolveMerge(DataflowEntry primary, Merge merge) {
+        DataflowEntry source = control.getCatalog().dataflows().get(merge.sourceId());
+        long timeoutMillis = (long) FIRST_TIMEOUT_MILLIS << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
+        long remainingMillis = proposedMillis + timeoutMillis - term.getElapsedMillis();
+        if (source == null || remainingMillis <= 0) {
+            LOGGER.info("Canceling the merge of dataflow {} into dataflow {}", merge.sourceId(), primary.id());
+            nextAttemptMillis = term.getElapsedMillis() + BACKOFF_PER_TIMEOUT * timeoutMillis;
+            return removeMerge(primary, merge).thenRunAsync(() -> failureCount++, term);
+        }
+        CompletableFuture<Optional<Checkpoint>> timeout = new CompletableFuture<>();
+        term.schedule(remainingMillis, () -> timeout.complete(Optional.empty()));
+        return PositionLog.readRecovery(
+                        environment.log(), environment.namespace(), source.id(), source.proposeGeneration(), List.of())
+                .thenApply(recovery -> Optional.of(recovery.checkpoint()))
+                .applyToEither(
+                        timeout,
+                        last -> last.filter(
+                                checkpoint -> checkpoint.position().equals(Position.atTime(merge.timeNanos()))))
+                .thenCompose(checkpoint -> checkpoint.isPresent()
+                        ? completeMerge(primary, merge, checkpoint.get())
+                        : CompletableFuture.completedFuture(control.getCatalog()));
+    }
+
+    /** The source needs no fence: its output up to the checkpoint is committed, and it starts no further step. */
+    private CompletableFuture<Catalog> completeMerge(DataflowEntry primary, Merge merge, Checkpoint checkpoint) {
+        return control.recordChanges(catalog -> {
+            if (!catalog.listMerges(primary.id()).contains(merge)
+                    || !catalog.dataflows().containsKey(merge.sourceId())) {
+                return List.of();
+            }
+            LOGGER.info(
+                    "Merging dataflow {} into dataflow {} after {} ms",
+                    merge.sourceId(),
+                    primary.id(),
+                    term.getElapsedMillis() - proposedMillis);
+            failureCount = 0;
+            return List.of(new CatalogChange.CompleteMerge(
+                    primary.id(), new Merge(merge.sourceId(), merge.timeNanos(), checkpoint)));
+        });
+    }
+
+    private CompletableFuture<Catalog> removeMerge(DataflowEntry primary, Merge merge) {
+        return control.recordChanges(catalog -> {
+            DataflowEntry latest = catalog.dataflows().get(primary.id());
+            return latest == null ? List.of() : List.of(latest.withoutMerge(merge.sourceId()));
+        });
+    }
+}

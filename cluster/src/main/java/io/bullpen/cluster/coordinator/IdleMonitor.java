@@ -1,0 +1,81 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Implements {@code 'idle-timeout'}: records the watermark advances of each stream's idle partitions. */
+final class IdleMonitor {
+    private static final int POLL_MILLIS = 1000;
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final Scope term;
+    private final Map<StreamTable, IdlePartitions> partitionsByTable = new HashMap<>();
+
+    IdleMonitor(ClusterControl control, LogService log, Scope term) {
+        this.control = control;
+        this.log = log;
+        this.term = term;
+    }
+
+    void start() {
+        term.repeatWithDelay(POLL_MILLIS, () -> {
+            List<StreamEntry> streams = control.getCatalog().streams().values().stream()
+                    .filter(stream -> stream.idleTimeoutNanos() != null)
+                    .toList();
+            partitionsByTable
+                    .keySet()
+                    .retainAll(streams.stream().map(StreamEntry::table).toList());
+            return Futures.collectAll(streams.stream()
+                    .map(stream -> log.listOffsets(stream.table().topic())
+                            .thenComposeAsync(offsets -> checkStream(stream, offsets), term))
+                    .toList());
+        });
+    }
+
+    private CompletableFuture<Catalog> checkStream(StreamEntry stream, List<OffsetRange> offsets) {
+        StreamTable table = stream.table();
+        List<Integer> dataflowIds = new ArrayList<>();
+        List<TaskStatus.PartitionStatus> reports = new ArrayList<>();
+        for (DataflowEntry dataflow : control.getCatalog().dataflows().values()) {
+            if (dataflow.table().equals(table.name())) {
+                dataflowIds.add(dataflow.id());
+                control.getStatus().listTasks(dataflow).forEach(task -> reports.addAll(task.partitions()));
+            }
+        }
+        List<SourcePoint> advances = partitionsByTable
+                .computeIfAbsent(table, _ -> new IdlePartitions(term))
+                .computeAdvances(stream, offsets, reports);
+        if (advances.isEmpty()) {
+            return CompletableFuture.completedFuture(control.getCatalog());
+        }
+        // Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late.
+        return control.updateCatalog(
+                new ClusterControl.Hold.Readers(table.name()),
+                (catalog, _) -> log.listOffsets(table.topic()).thenApply(latest -> {
+                    List<SourcePoint> confirmed = advances.stream()
+                            .filter(point -> point.offset()
+                                    == latest.get(point.partition()).end())
+                            .toList();
+                    boolean sameTable = dataflowIds.stream()
+                            .anyMatch(id -> catalog.dataflows().containsKey(id));
+                    return sameTable
+                            ? List.of(new CatalogChange.AdvanceWatermarks(table.name(), confirmed))
+                            : List.of();
+                }));
+    }
+}

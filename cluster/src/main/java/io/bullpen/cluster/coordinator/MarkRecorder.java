@@ -1,0 +1,66 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Copies the replay points of a checkpoint to its stream's marks, once per interval of event time. */
+final class MarkRecorder {
+    private static final int POLL_MILLIS = 5000;
+    private static final long MARK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final Scope term;
+
+    MarkRecorder(ClusterControl control, LogService log, Scope term) {
+        this.control = control;
+        this.log = log;
+        this.term = term;
+    }
+
+    void start() {
+        term.repeatWithDelay(POLL_MILLIS, () -> {
+            Catalog catalog = control.getCatalog();
+            return Futures.collectAll(catalog.dataflows().values().stream()
+                    .flatMap(dataflow -> recordDueMark(catalog.getStream(dataflow.table()), dataflow).stream())
+                    .toList());
+        });
+    }
+
+    private Optional<CompletableFuture<Catalog>> recordDueMark(StreamEntry stream, DataflowEntry dataflow) {
+        return control.getStatus().listMarks(dataflow).stream()
+                .filter(mark -> stream.marks().stream()
+                        .noneMatch(recorded -> computeInterval(recorded) == computeInterval(mark)))
+                .findFirst()
+                .map(mark -> recordMark(stream.table(), mark));
+    }
+
+    private CompletableFuture<Catalog> recordMark(StreamTable table, ReplayMark mark) {
+        return log.listOffsets(table.topic())
+                .thenCompose(offsets -> control.recordChanges(catalog -> catalog.dataflows()
+                                        .containsKey(mark.dataflowId())
+                                && offsets.size()
+                                        >= catalog.getStream(table.name()).partitionCount()
+                        ? List.of(new CatalogChange.AddMark(
+                                table.name(),
+                                mark,
+                                offsets.stream().map(OffsetRange::start).toList()))
+                        : List.of()));
+    }
+
+    private static long computeInterval(ReplayMark mark) {
+        return Math.floorDiv(mark.timeNanos(), MARK_INTERVAL_NANOS);
+    }
+}

@@ -1,0 +1,20 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
+
+/** Makes the loss of records in the log a permanent failure, because no later generation could read them either. */
+final class MissingData {
+    private MissingData() {}
+
+    /** Returns {@code failure} itself unless it reports that {@code records} are missing. */
+    static Throwable translateFailure(String records, Throwable failure) {
+        return Scope.unwrapFailure(failure) instanceof LogException cause
+                        && cause.getReason() == LogException.Reason.DATA_MISSING
+                ? new QueryException(
+                        SqlState.DATA_CORRUPTED, records + " are no longer available: " + cause.getMessage())
+                : failure;
+    }
+}

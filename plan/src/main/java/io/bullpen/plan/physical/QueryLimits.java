@@ -1,0 +1,21 @@
+package io.bullpen.plan.physical;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The limits above which a query is suspended. A null component selects the default.
+ *
+ * @param maxStateBytes the state of the query's operators in any one task
+ * @param maxOutputRate result rows per second of event time
+ */
+public record QueryLimits(
+        @Nullable Long maxStateBytes, @Nullable Long maxOutputRate) {
+    public static final QueryLimits DEFAULT = new QueryLimits(null, null);
+
+    /** Returns these limits, replaced by those that {@code overrides} sets. */
+    public QueryLimits withOverrides(QueryLimits overrides) {
+        return new QueryLimits(
+                overrides.maxStateBytes != null ? overrides.maxStateBytes : maxStateBytes,
+                overrides.maxOutputRate != null ? overrides.maxOutputRate : maxOutputRate);
+    }
+}

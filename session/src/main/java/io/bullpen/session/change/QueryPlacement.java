@@ -1,0 +1,122 @@
+package io.bullpen.session.change;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.source.StartPoints;
+import io.bullpen.session.source.StreamTail;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Chooses the start time and the dataflow of a new query version, and records it. */
+final class QueryPlacement {
+    private final ChangeContext context;
+    private final StreamEntry stream;
+    private final QueryVersion version;
+    private final int queryId;
+
+    QueryPlacement(ChangeContext context, QueryVersion version) {
+        this.context = context;
+        this.version = version;
+        stream = context.catalog().getStream(version.draft().plan().findStream().name());
+        queryId = context.catalog().nextId();
+        findPrimary().ifPresent(Dataflows::checkHealthy);
+    }
+
+    /** Starts at {@code 'latest'}. {@code prerequisite} completes before the version is recorded. */
+    CompletableFuture<Catalog> startAtLatest(
+            Function<StreamEntry, StreamTail> tails, Supplier<CompletableFuture<Void>> prerequisite) {
+        StreamTail tail = tails.apply(stream);
+        Optional<DataflowEntry> primary = findPrimary();
+        if (primary.isPresent()) {
+            // Scripts take this path hundreds of times, so its two slow steps overlap.
+            return tail.boundLatestNanos(stream, context.getNowNanos())
+                    .thenCombine(prerequisite.get(), (latestNanos, _) -> latestNanos)
+                    .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
+        }
+        return checkSourceTopic()
+                .thenCompose(_ -> prerequisite.get())
+                .thenCompose(_ -> tail.scanWatermarks(stream, context.getNowNanos(), context.notices()))
+                .thenApply(CutTimes::roundUpToSecond)
+                .thenCompose(startNanos -> startNanos == Long.MIN_VALUE
+                        ? startFromMarks(startNanos, _ -> {})
+                        : startDataflow(startNanos, tail.listStartPoints(startNanos)));
+    }
+
+    /**
+     * Joins a dataflow that has not passed {@code startNanos}, or starts one at points that {@code pointCheck} accepts.
+     * It tries the dataflows one by one, because a hold on several reports only the cut of the most advanced.
+     */
+    CompletableFuture<Catalog> startAtTime(
+            long startNanos, Supplier<CompletableFuture<Void>> prerequisite, Consumer<StartPoints> pointCheck) {
+        CompletableFuture<Catalog> attempt =
+                checkSourceTopic().thenCompose(_ -> prerequisite.get()).thenApply(_ -> context.catalog());
+        for (DataflowEntry dataflow :
+                CatalogLookup.listDataflows(context.catalog(), stream.table().name())) {
+            if (dataflow.error() == null && dataflow.startNanos() <= startNanos) {
+                attempt = continueUnlessRecorded(attempt, () -> tryJoinAt(dataflow, startNanos));
+            }
+        }
+        return continueUnlessRecorded(attempt, () -> startFromMarks(startNanos, pointCheck));
+    }
+
+    private Optional<DataflowEntry> findPrimary() {
+        return Dataflows.findPrimary(context.catalog(), stream.table().name());
+    }
+
+    private CompletableFuture<Void> checkSourceTopic() {
+        return context.log().describeTopic(stream.table().topic()).thenAccept(description -> {
+            if (description.isEmpty() || !description.get().id().equals(stream.topicId())) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "topic \"%s\" was deleted after table \"%s\" was created; drop the table and create it again"
+                                .formatted(
+                                        stream.table().topic(), stream.table().name()));
+            }
+        });
+    }
+
+    private CompletableFuture<Catalog> joinAtNextCut(DataflowEntry dataflow, long latestNanos) {
+        return context.recordAtCut(dataflow.id(), (_, earliestCutNanos) -> {
+            long startNanos = Math.max(latestNanos, Math.max(earliestCutNanos, dataflow.startNanos()));
+            return version.listChanges(context, dataflow, CutTimes.roundUpToSecond(startNanos));
+        });
+    }
+
+    private CompletableFuture<Catalog> continueUnlessRecorded(
+            CompletableFuture<Catalog> attempt, Supplier<CompletableFuture<Catalog>> nextAttempt) {
+        return attempt.thenCompose(catalog -> catalog.queries().containsKey(queryId) ? attempt : nextAttempt.get());
+    }
+
+    private CompletableFuture<Catalog> tryJoinAt(DataflowEntry dataflow, long startNanos) {
+        return context.recordAtCut(
+                dataflow.id(),
+                (_, earliestCutNanos) -> earliestCutNanos <= startNanos
+                        ? version.listChanges(context, dataflow, startNanos)
+                        : List.of());
+    }
+
+    /** Starts a dataflow at {@code startNanos}, from points that {@code pointCheck} accepts. */
+    CompletableFuture<Catalog> startFromMarks(long startNanos, Consumer<StartPoints> pointCheck) {
+        return context.log().listOffsets(stream.table().topic()).thenCompose(offsets -> {
+            StartPoints start =
+                    StartPoints.selectPoints(context.listMarks(stream.table().name()), offsets, startNanos);
+            pointCheck.accept(start);
+            return startDataflow(startNanos, start.points());
+        });
+    }
+
+    private CompletableFuture<Catalog> startDataflow(long startNanos, List<SourcePoint> points) {
+        DataflowEntry dataflow = Dataflows.createDataflow(
+                context.catalog(), queryId + 1, stream.table().name(), startNanos, points);
+        return context.recordChanges(version.listChanges(context, dataflow, startNanos));
+    }
+}

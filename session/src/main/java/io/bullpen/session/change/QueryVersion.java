@@ -1,0 +1,85 @@
+package io.bullpen.session.change;
+
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.plan.physical.QueryLimits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A {@link QueryEntry} before it has a dataflow and a start time.
+ *
+ * @param predecessorEndNanos the event time below which earlier versions write {@code topic}
+ * @param predecessorChanges the changes that end the previous version
+ */
+record QueryVersion(
+        QueryDraft draft,
+        String topic,
+        String owner,
+        SortedMap<String, String> options,
+        QueryLimits limits,
+        long predecessorEndNanos,
+        List<CatalogChange> predecessorChanges) {
+
+    static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
+        return new QueryVersion(
+                draft, topic, owner, draft.options().written(), draft.options().limits(), Long.MIN_VALUE, List.of());
+    }
+
+    /** Continues the output of {@code old} from {@code endNanos}. Options that {@code draft} omits are inherited. */
+    static QueryVersion createSuccessor(QueryEntry old, QueryDraft draft, long endNanos, CatalogChange ending) {
+        SortedMap<String, String> options = new TreeMap<>(old.options());
+        if (draft.strategy() != old.query().strategy()) {
+            options.remove("partitioning");
+        }
+        options.putAll(draft.options().written());
+        return new QueryVersion(
+                draft.withOutputOf(old.query()),
+                old.topic(),
+                old.owner(),
+                options,
+                old.limits().withOverrides(draft.options().limits()),
+                endNanos,
+                List.of(ending));
+    }
+
+    /** Returns the changes that start this version in {@code dataflow}, which may be new. */
+    List<CatalogChange> listChanges(ChangeContext context, DataflowEntry dataflow, long startNanos) {
+        List<CatalogChange> changes = new ArrayList<>(predecessorChanges);
+        if (!context.catalog().dataflows().containsKey(dataflow.id())) {
+            changes.add(dataflow);
+        }
+        changes.add(new QueryEntry(
+                draft.toQuery(context.catalog().nextId(), startNanos).withCohort(dataflow.getCohort()),
+                dataflow.id(),
+                QueryEntry.NO_END,
+                topic,
+                draft.sql(),
+                owner,
+                options,
+                limits,
+                Math.max(startNanos, predecessorEndNanos),
+                listStartPoints(context, dataflow, startNanos),
+                null));
+        return changes;
+    }
+
+    private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {
+        if (startNanos == dataflow.startNanos()) {
+            return List.of();
+        }
+        return context.listMarks(dataflow.table()).stream()
+                .filter(mark -> mark.dataflowId() == dataflow.id() && mark.timeNanos() <= startNanos)
+                .map(ReplayMark::points)
+                .max(Comparator.comparingLong(
+                        points -> points.stream().mapToLong(SourcePoint::offset).sum()))
+                .filter(points -> !points.equals(dataflow.startPoints()))
+                .orElse(List.of());
+    }
+}

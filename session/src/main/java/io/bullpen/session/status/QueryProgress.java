@@ -1,0 +1,71 @@
+package io.bullpen.session.status;
+
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.runtime.stateless.DroppedRows;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one query: that of its dataflow, unless the query is suspended or catching up. */
+public record QueryProgress(QueryEntry entry, DataflowProgress progress) {
+    public String formatState() {
+        if (entry.suspension() != null) {
+            return "suspended";
+        }
+        return isCatchingUp() ? "catching-up" : StatusViews.formatConstant(progress.getState());
+    }
+
+    /** Returns what holds the output and which rows the joins have dropped, or null if there is nothing to report. */
+    public @Nullable String explainState() {
+        String detail = Stream.concat(Stream.ofNullable(explainDelay()), describeDroppedRows())
+                .collect(Collectors.joining("; "));
+        return detail.isEmpty() ? null : detail;
+    }
+
+    private boolean isCatchingUp() {
+        return !progress.dataflow().primary() && progress.getState() == DataflowProgress.State.RUNNING;
+    }
+
+    private @Nullable String explainDelay() {
+        if (entry.suspension() != null) {
+            return "suspended at %s because %s; run ALTER QUERY \"%s\" RESUME with a higher limit, or replace the query"
+                    .formatted(
+                            StatusViews.formatTime(entry.endNanos(), "the beginning"),
+                            entry.suspension(),
+                            entry.query().name());
+        }
+        return isCatchingUp() ? describeCatchUp() : progress.explainState();
+    }
+
+    private String describeCatchUp() {
+        List<TaskStatus.PartitionStatus> partitions = progress.listPartitions();
+        long readCount = partitions.stream()
+                        .mapToLong(TaskStatus.PartitionStatus::nextOffset)
+                        .sum()
+                - progress.dataflow().startPoints().stream()
+                        .mapToLong(SourcePoint::offset)
+                        .sum();
+        long totalCount = readCount
+                + partitions.stream().mapToLong(DataflowProgress::computeLag).sum();
+        return "has read %d of %d records (%d%%)"
+                .formatted(readCount, totalCount, totalCount == 0 ? 100 : 100 * readCount / totalCount);
+    }
+
+    private Stream<String> describeDroppedRows() {
+        return progress.tasks().stream()
+                .flatMap(task -> task
+                        .diagnostics()
+                        .droppedRows()
+                        .getOrDefault(entry.query().id(), List.of())
+                        .stream())
+                .collect(Collectors.toMap(DroppedRows::table, dropped -> dropped, DroppedRows::add, TreeMap::new))
+                .values()
+                .stream()
+                .map(dropped -> "the join with %s has dropped %d rows, with keys such as %s"
+                        .formatted(dropped.table(), dropped.rowCount(), String.join(", ", dropped.sampleKeys())));
+    }
+}
