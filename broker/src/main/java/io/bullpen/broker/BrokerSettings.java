@@ -37,7 +37,10 @@ public record BrokerSettings(
         }
     }
 
-    /** Returns the settings of a temporary cluster on free loopback ports, which does not sync. */
+    /**
+     * Returns the settings of a temporary cluster on free loopback ports. Its brokers do not sync, and stop without
+     * handing over their partitions, for which the last one would wait five minutes once the quorum is gone.
+     */
     public static List<BrokerSettings> forLoopback(Path directory, int brokerCount) {
         String host = InetAddress.getLoopbackAddress().getHostAddress();
         int[] ports = IntStream.generate(BrokerSettings::findFreePort)
@@ -56,7 +59,7 @@ public record BrokerSettings(
                         ports[brokerCount + id],
                         quorum,
                         false,
-                        Map.of()))
+                        Map.of("controlled.shutdown.enable", "false")))
                 .toList();
     }
 

@@ -85,7 +85,7 @@ class LocalClusterTest {
     }
 
     /** Searches below the ephemeral ports, from a start that differs between concurrent builds. */
-    private static int findBasePort() {
+    static int findBasePort() {
         int start = 11_200 + (int) (ProcessHandle.current().pid() % 20) * PORT_COUNT;
         return IntStream.iterate(start, port -> port + PORT_COUNT)
                 .filter(first -> IntStream.range(first, first + PORT_COUNT).allMatch(LocalClusterTest::isPortFree))

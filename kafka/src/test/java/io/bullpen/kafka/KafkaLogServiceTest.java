@@ -68,7 +68,8 @@ class KafkaLogServiceTest {
     })
     void readsWhatTheStockProducerWrote(String codec, String timestampType) {
         String topic = codec + timestampType;
-        log.createTopic(topic, 1, Map.of("message.timestamp.type", timestampType))
+        // The random timestamps are older than the default retention.
+        log.createTopic(topic, 1, Map.of("message.timestamp.type", timestampType, "retention.ms", "-1"))
                 .join();
         try (var producer =
                 cluster.openStockProducer(Map.of("compression.type", codec, "batch.size", 200_000, "linger.ms", 500))) {
