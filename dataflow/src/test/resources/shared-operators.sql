@@ -183,11 +183,3 @@ CREATE QUERY window_with_ties_by_side AS
     GROUP BY side, venue, window_start, window_end, window_time)
   SELECT FIRST_VALUE(total) AS a FROM TABLE(TUMBLE(TABLE totals, DESCRIPTOR(total_time), INTERVAL '2' SECOND))
   GROUP BY window_start, window_end;
-
-CREATE QUERY join_after_panes AS
-  SELECT t.symbol, COUNT(*) AS a FROM TABLE(TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '2' SECOND)) t
-  JOIN symbols s ON t.symbol = s.symbol GROUP BY t.symbol, window_start, window_end;
-
-CREATE QUERY join_before_panes AS
-  SELECT t.symbol, MAX(s.sector) AS a FROM TABLE(TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '2' SECOND)) t
-  JOIN symbols s ON t.symbol = s.symbol GROUP BY t.symbol, window_start, window_end;

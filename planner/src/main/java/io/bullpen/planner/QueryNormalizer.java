@@ -228,7 +228,8 @@ final class QueryNormalizer {
         List<Expression> keys = Digest.sortCanonically(
                 resultKeys.stream().filter(key -> !(key instanceof Literal)).toList());
         // The purpose of SINGLE is a selective query, so it filters before it moves rows.
-        RowPipeline.Split split = query.strategy() == Strategy.SINGLE
+        // Without keys, the operator may be the output, which no constant predicate can follow.
+        RowPipeline.Split split = query.strategy() == Strategy.SINGLE || keys.isEmpty()
                 ? new RowPipeline.Split(pipeline, RowPipeline.EMPTY)
                 : pipeline.splitKeyPredicates(keys);
         String rowsName = Digest.createName("rows", inputName, split.before().listOperators());

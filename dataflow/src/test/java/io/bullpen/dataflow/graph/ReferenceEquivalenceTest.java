@@ -45,6 +45,15 @@ class ReferenceEquivalenceTest {
         checkWorkload(seed % 3 == 2 ? workload.withPartitioning(0) : workload, new Random(Hashing.mixWord(seed)));
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void runsQueriesWhoseOperatorsCannotBeDeferred(int seed) throws IOException {
+        // These cases arise only under some strategies, so each seed draws several scenarios.
+        for (int draw = 0; draw < 8; draw++) {
+            checkTradeQueries(Path.of("src/test/resources/deferred-operators.sql"), seed * 8 + draw, 50);
+        }
+    }
+
     private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {
         Random random = new Random(Hashing.mixWord(seed));
         Workload workload = new TradeWorkloads(random).createWorkload(queryFile, rowCount);
