@@ -7,6 +7,7 @@ import io.bullpen.generator.MemoryFeed;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.generator.options.SymbolMix;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.runtime.Step;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.lang.management.MemoryMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -46,6 +48,12 @@ public final class GraphBenchmark implements Callable<Integer> {
 
     @Option(names = "--symbols", description = "Number of symbols.")
     int symbolCount = 40_000;
+
+    @Option(names = "--hot-share", description = "Share of the most traded symbol, or 0 for its Zipf share.")
+    double hotShare;
+
+    @Option(names = "--split-keys", description = "Split frequent symbols if the coordinator would.")
+    boolean splitsKeys;
 
     @Option(names = "--tasks", description = "Number of tasks.")
     int taskCount = 4;
@@ -83,7 +91,10 @@ public final class GraphBenchmark implements Callable<Integer> {
                 Workload.readDirectory(directory, queryFile, Map.of("format", "avro"), Map.of()),
                 format,
                 id -> toTimeNanos((long) (id % startTimeCount) * stepMillis));
-        GraphTasks tasks = new GraphTasks(workload, taskCount, toTimeNanos(0));
+        PlanChoices choices = splitsKeys
+                ? FeedSample.chooseSplits(workload.stream(), createFeed(seed + 1), taskCount)
+                : PlanChoices.NONE;
+        GraphTasks tasks = new GraphTasks(workload, choices, taskCount, toTimeNanos(0));
         runSteps(workload, tasks).printReport(out, (double) rate * measuredSeconds);
         MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
         memory.gc();
@@ -95,17 +106,24 @@ public final class GraphBenchmark implements Callable<Integer> {
         return 0;
     }
 
+    private Duration getDuration() {
+        return Duration.ofSeconds(warmUpSeconds).plusSeconds(measuredSeconds);
+    }
+
+    private MemoryFeed createFeed(long feedSeed) throws IOException {
+        List<String> names = SymbolMix.resizeNames(SymbolMix.readNames(directory.resolve("symbols.csv")), symbolCount);
+        SymbolMix symbols = new SymbolMix(names, SymbolMix.DEFAULT_ZIPF_EXPONENT, hotShare, Duration.ZERO);
+        return new MemoryFeed(
+                feedSeed, Schedule.ofPreloaded(rate, getDuration()), symbols, Destination.DEFAULT, toTimeNanos(0));
+    }
+
     private GraphTotals runSteps(PlannedWorkload workload, GraphTasks tasks) throws IOException {
-        Duration duration = Duration.ofSeconds(warmUpSeconds).plusSeconds(measuredSeconds);
-        SymbolMix symbols =
-                SymbolMix.of(SymbolMix.resizeNames(SymbolMix.readNames(directory.resolve("symbols.csv")), symbolCount));
-        var feed = new MemoryFeed(
-                seed, Schedule.ofPreloaded(rate, duration), symbols, Destination.DEFAULT, toTimeNanos(0));
+        MemoryFeed feed = createFeed(seed);
         ByteWriter[] partitions = Stream.generate(ByteWriter::new)
                 .limit(Destination.DEFAULT.partitionCount())
                 .toArray(ByteWriter[]::new);
         GraphTotals measured = new GraphTotals();
-        for (long millis = 1; millis <= duration.toMillis(); millis++) {
+        for (long millis = 1; millis <= getDuration().toMillis(); millis++) {
             feed.writeMillisecond(partitions);
             if (millis % stepMillis == 0) {
                 tasks.receiveRecords(partitions);

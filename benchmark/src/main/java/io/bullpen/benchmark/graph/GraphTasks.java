@@ -5,12 +5,12 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.runtime.Step;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Runs the graphs of all tasks in turn on the calling thread, and adds up what they cost and produce. */
 final class GraphTasks {
@@ -18,12 +18,14 @@ final class GraphTasks {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final PlannedWorkload workload;
+    private final PlanChoices choices;
     private final List<TaskGraph> graphs = new ArrayList<>();
     private final List<DecodedRows> sources = new ArrayList<>();
 
-    GraphTasks(PlannedWorkload workload, int taskCount, long startNanos) {
+    GraphTasks(PlannedWorkload workload, PlanChoices choices, int taskCount, long startNanos) {
         this.workload = workload;
-        PhysicalPlan plan = workload.buildPlan(startNanos);
+        this.choices = choices;
+        PhysicalPlan plan = workload.buildPlan(startNanos, choices);
         for (int task = 0; task < taskCount; task++) {
             graphs.add(OperatorGraph.create(plan, workload.referenceRows(), task, taskCount));
             sources.add(new DecodedRows(workload.stream()));
@@ -43,7 +45,7 @@ final class GraphTasks {
         List<TaskGraph.StageOutput> outputs = List.of();
         for (int stage = 0; stage < graphs.getFirst().getStageCount(); stage++) {
             long startNanos = THREADS.getCurrentThreadCpuTime();
-            outputs = runStage(stage, step, outputs);
+            outputs = runStage(stage, step, outputs, totals);
             totals.addCpuTime("stage " + stage, THREADS.getCurrentThreadCpuTime() - startNanos);
             outputs.forEach(totals::addOutput);
         }
@@ -62,7 +64,7 @@ final class GraphTasks {
     }
 
     void switchPlan(long timeNanos) {
-        PhysicalPlan plan = workload.buildPlan(timeNanos);
+        PhysicalPlan plan = workload.buildPlan(timeNanos, choices);
         graphs.replaceAll(graph -> graph.switchPlan(plan, workload.referenceRows()));
     }
 
@@ -70,17 +72,27 @@ final class GraphTasks {
         return graphs.stream().mapToLong(TaskGraph::getRetainedBytes).sum();
     }
 
-    private List<TaskGraph.StageOutput> runStage(int stage, Step step, List<TaskGraph.StageOutput> sent) {
-        return IntStream.range(0, graphs.size())
-                .mapToObj(task -> stage == 0
-                        ? graphs.get(task).runSourceStage(step, sources.get(task))
-                        : graphs.get(task)
-                                .runStage(
-                                        stage,
-                                        step,
-                                        sent.stream()
-                                                .map(sender -> sender.messages().get(task))
-                                                .toList()))
-                .toList();
+    private List<TaskGraph.StageOutput> runStage(
+            int stage, Step step, List<TaskGraph.StageOutput> sent, GraphTotals totals) {
+        List<TaskGraph.StageOutput> outputs = new ArrayList<>();
+        for (int task = 0; task < graphs.size(); task++) {
+            long startNanos = THREADS.getCurrentThreadCpuTime();
+            outputs.add(runTask(task, stage, step, sent));
+            totals.addTaskLoad(
+                    task, outputs.getLast().computedRowCount(), THREADS.getCurrentThreadCpuTime() - startNanos);
+        }
+        return outputs;
+    }
+
+    private TaskGraph.StageOutput runTask(int task, int stage, Step step, List<TaskGraph.StageOutput> sent) {
+        return stage == 0
+                ? graphs.get(task).runSourceStage(step, sources.get(task))
+                : graphs.get(task)
+                        .runStage(
+                                stage,
+                                step,
+                                sent.stream()
+                                        .map(sender -> sender.messages().get(task))
+                                        .toList());
     }
 }

@@ -5,8 +5,11 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Hashing;
 import io.bullpen.dataflow.graph.TaskGraph;
 import java.io.PrintWriter;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,12 +17,19 @@ import java.util.TreeMap;
 final class GraphTotals {
     private final SortedMap<String, LongSummaryStatistics> cpuNanosByPart = new TreeMap<>();
     private final LongSummaryStatistics checkpointBytes = new LongSummaryStatistics();
+    private final Map<Integer, Long> rowCountsByTask = new HashMap<>();
+    private final Map<Integer, Long> cpuNanosByTask = new HashMap<>();
     private long exchangeBytes;
     private long resultCount;
     private long checksum;
 
     void addCpuTime(String part, long nanos) {
         cpuNanosByPart.computeIfAbsent(part, _ -> new LongSummaryStatistics()).accept(nanos);
+    }
+
+    void addTaskLoad(int task, long rowCount, long cpuNanos) {
+        rowCountsByTask.merge(task, rowCount, Long::sum);
+        cpuNanosByTask.merge(task, cpuNanos, Long::sum);
     }
 
     void addCheckpoint(long byteCount) {
@@ -53,9 +63,21 @@ final class GraphTotals {
         out.printf(Locale.ROOT, "%-11s %6.1f ns per event%n", "total", totalNanos / eventCount);
         out.printf(
                 Locale.ROOT,
+                "busiest task: %.2f times the mean in rows, %.2f in CPU time (%.1f ns per event)%n",
+                computeImbalance(rowCountsByTask),
+                computeImbalance(cpuNanosByTask),
+                Collections.max(cpuNanosByTask.values()) / eventCount);
+        out.printf(
+                Locale.ROOT,
                 "%.1f MB per checkpoint, %.1f exchanged bytes per event%n",
                 checkpointBytes.getAverage() / 1e6,
                 exchangeBytes / eventCount);
         out.printf(Locale.ROOT, "%.3f results per event, checksum %016x%n", resultCount / eventCount, checksum);
+    }
+
+    private static double computeImbalance(Map<Integer, Long> loadsByTask) {
+        LongSummaryStatistics loads =
+                loadsByTask.values().stream().mapToLong(Long::longValue).summaryStatistics();
+        return loads.getMax() / loads.getAverage();
     }
 }

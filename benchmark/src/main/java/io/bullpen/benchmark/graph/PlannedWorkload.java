@@ -3,6 +3,7 @@ package io.bullpen.benchmark.graph;
 import io.bullpen.benchmark.Workload;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
@@ -69,12 +70,13 @@ record PlannedWorkload(StreamTable stream, List<StandingQuery> queries, Map<Stri
         return new PlannedWorkload(workload.stream(), queries, referenceRows);
     }
 
-    PhysicalPlan buildPlan(long timeNanos) {
+    PhysicalPlan buildPlan(long timeNanos, PlanChoices choices) {
         return Planner.buildPlan(
                 stream,
                 queries.stream()
                         .filter(query -> query.startNanos() <= timeNanos)
-                        .toList());
+                        .toList(),
+                choices);
     }
 
     boolean hasQueryStartingAt(long timeNanos) {

@@ -40,6 +40,12 @@ class ReferenceEquivalenceTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void runsFramesThatSpanTimeSlices(int seed) throws IOException {
+        checkTradeQueries(Path.of("src/test/resources/sliced-frames.sql"), seed, 800);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void runsRandomQueriesOverRandomSchemas(int seed) {
         Workload workload = Workload.generateRandom(seed, 40, 400);
         checkWorkload(seed % 3 == 2 ? workload.withPartitioning(0) : workload, new Random(Hashing.mixWord(seed)));

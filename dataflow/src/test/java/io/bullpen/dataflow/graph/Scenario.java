@@ -6,7 +6,9 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
@@ -87,6 +89,7 @@ final class Scenario {
         };
     }
 
+    /** Returns a plan with new random key splits. */
     PhysicalPlan buildPlan(long timeNanos) {
         return Planner.buildPlan(
                 workload.stream(),
@@ -94,7 +97,21 @@ final class Scenario {
                         .filter(lifetime ->
                                 lifetime.query().startNanos() <= timeNanos && timeNanos < lifetime.endNanos())
                         .map(Lifetime::query)
-                        .toList());
+                        .toList(),
+                PlanChoices.NONE.withKeySplits(random.nextInt(4) == 0 ? List.of() : drawKeySplits()));
+    }
+
+    private List<KeySplit> drawKeySplits() {
+        List<KeySplit> splits = new ArrayList<>();
+        for (int columnIndex = 0; columnIndex < workload.stream().columns().size(); columnIndex++) {
+            List<KeySplit.SplitKey> keys = new ArrayList<>();
+            for (int count = random.nextInt(1, 6); count > 0; count--) {
+                Object value = workload.rows().get(random.nextInt(rows.size())).get(columnIndex);
+                keys.add(new KeySplit.SplitKey(Objects.toString(value, null), random.nextDouble(0.001, 0.2)));
+            }
+            splits.add(new KeySplit(workload.stream().columns().get(columnIndex).name(), keys));
+        }
+        return splits;
     }
 
     /** Returns true if a query has a RANGE frame, for which no step may end among rows with equal times. */
