@@ -48,8 +48,9 @@ still write its topic. While the watermark is stalled, the cut is never reached.
 | Always use a new topic name | Consumers cannot derive the topic from the query's name |
 | Refuse until the old query has ended | On an idle stream the name stays unusable |
 
-The statement waits while the dataflow advances, then deletes and recreates the topic. Only if the dataflow is stalled
-does it use a numbered topic. An empty step that changes the plan at the current position would remove that case.
+The first version deleted and recreated the topic, and used a numbered topic while the dataflow was stalled. That lost
+results without being asked to. A query now ends at the current position (see `catch-up-merge.md`), which removes the
+problem of the third option, and a topic with records is deleted only by `PURGE`.
 
 ## Side outputs with several dataflows
 

@@ -1,0 +1,104 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.reference.verification.OutputVerifier;
+import io.bullpen.reference.verification.VerificationOptions;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.status.DataflowProgress;
+import io.bullpen.session.status.QueryProgress;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** A simulated cluster without faults, whose topic {@code events} has two partitions. */
+abstract class ClusterFixture {
+    static final String TOTALS =
+            "SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events";
+
+    final Simulator simulator = new Simulator(1);
+    final SimulatedCluster cluster = new SimulatedCluster(
+            simulator,
+            TaskSettings.forHeap(1 << 28, Path.of(System.getProperty("java.io.tmpdir")))
+                    .withIntervals(100, 1000));
+    final SimulatedLog log = cluster.getLog();
+    final LogService client = log.connect(new SimulatedProcess(simulator));
+
+    void startCluster(String idleTimeout) {
+        log.ensureTopic("events", 2);
+        cluster.startCoordinator("coordinator");
+        cluster.startWorker("worker", 2);
+        simulator.runFor(2000);
+        execute("""
+                CREATE TABLE events (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
+                WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json', 'idle-timeout' = '%s')
+                """.formatted(idleTimeout));
+        execute("CREATE QUERY totals AS " + TOTALS);
+    }
+
+    void execute(String sql) {
+        simulator.awaitResult(cluster.executeStatement(sql));
+    }
+
+    void appendEvent(int partition, long ageMillis) {
+        String row =
+                "{\"name\":\"k%d\",\"event_time\":%d}".formatted(partition, simulator.getEpochMillis() - ageMillis);
+        log.appendRecord(new LogPartition("events", partition), null, ByteSlice.ofUtf8(row), Map.of());
+    }
+
+    /** Appends an event to each partition every 100 ms. */
+    void runFeed(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            appendEvent(0, 0);
+            appendEvent(1, 0);
+            simulator.runFor(100);
+        }
+    }
+
+    Catalog getCatalog() {
+        return cluster.findLeader().orElseThrow().getCatalog();
+    }
+
+    QueryProgress getProgress(String query) {
+        QueryEntry entry = CatalogLookup.requireQuery(getCatalog(), query);
+        return new QueryProgress(
+                entry,
+                DataflowProgress.of(
+                        CatalogLookup.getDataflow(getCatalog(), entry),
+                        cluster.findLeader().orElseThrow().getStatus()));
+    }
+
+    int countRecords(String topic) {
+        int count = 0;
+        List<OffsetRange> offsets = log.listOffsets(topic);
+        for (int index = 0; index < offsets.size(); index++) {
+            RecordCursor records = log.readCommitted(
+                            new LogPartition(topic, index), offsets.get(index).start())
+                    .records();
+            while (records.advance()) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    void assertOutputEqualsReference() {
+        simulator.runFor(3000);
+        assertThat(OutputVerifier.verifyRecords(
+                                new SimulatedStore(log), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
+                        .differences())
+                .isEmpty();
+    }
+}

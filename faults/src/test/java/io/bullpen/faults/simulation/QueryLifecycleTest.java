@@ -1,0 +1,169 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.session.rows.RowEdit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QueryLifecycleTest extends ClusterFixture {
+    @Test
+    void mergesACatchUpDataflowWithoutRestartingOrDelayingThePrimary() {
+        startCluster("off");
+        runFeed(5000);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        int catchUpId = getProgress("history").entry().dataflowId();
+        assertThat(getCatalog().dataflows()).hasSize(2);
+
+        for (int round = 0; round < 20; round++) {
+            int previousCount = countRecords("bullpen.results.totals");
+            runFeed(500);
+            assertThat(countRecords("bullpen.results.totals")).isGreaterThan(previousCount);
+        }
+
+        int primaryId = getProgress("totals").entry().dataflowId();
+        assertThat(getCatalog().dataflows()).containsOnlyKeys(primaryId);
+        assertThat(getCatalog().isActive(primaryId, 1)).isTrue();
+        assertThat(log.listOffsets(Namespace.DEFAULT.getCheckpointTopic(catchUpId)))
+                .isEmpty();
+        assertThat(simulator.awaitResult(PositionLog.listKeys(client, Namespace.DEFAULT)))
+                .containsOnlyKeys(primaryId);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void reusesTheNameOfAQueryThatWasDroppedAtAStalledWatermark() {
+        startCluster("off");
+        execute("CREATE QUERY other AS " + TOTALS);
+        runFeed(3000);
+        simulator.runFor(3000);
+
+        execute("DROP QUERY other");
+        simulator.runFor(1000);
+        execute("DROP QUERY other PURGE");
+        execute("CREATE QUERY other AS SELECT name FROM events");
+        runFeed(3000);
+
+        assertThat(countRecords("bullpen.results.other")).isPositive();
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void replacesOverlappingWindowsWithoutAGapOrADuplicate() {
+        String select =
+                " AS SELECT name, window_end, COUNT(*) AS total FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time),"
+                        + " INTERVAL '1' SECOND, INTERVAL '3' SECOND)) GROUP BY name, window_start, window_end";
+        startCluster("off");
+        execute("CREATE QUERY unchanged" + select);
+        execute("CREATE QUERY replaced" + select);
+        runFeed(5000);
+
+        execute("CREATE OR REPLACE QUERY replaced" + select.replace("COUNT(*)", "-COUNT(*)"));
+        runFeed(8000);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.replaced"))
+                .isPositive()
+                .isEqualTo(countRecords("bullpen.results.unchanged"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'max-state' = '1 B'", "'max-output-rate' = '2'"})
+    void resumesASuspendedQueryWithoutAGap(String limit) {
+        String option = limit.substring(0, limit.indexOf(' '));
+        startCluster("off");
+        execute("CREATE QUERY limited WITH (" + limit + ") AS " + TOTALS);
+        runFeed(10_000);
+
+        assertThat(getProgress("limited").formatState()).isEqualTo("suspended");
+        assertThat(getProgress("limited").explainState()).contains(option);
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.limited")).isLessThan(countRecords("bullpen.results.totals"));
+
+        execute("ALTER QUERY limited RESUME WITH (" + option + " = 'unlimited')");
+        runFeed(8000);
+
+        assertThat(getProgress("limited").formatState()).isEqualTo("running");
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.limited")).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
+    void reportsTheRowsThatAnInnerJoinDrops() {
+        startCluster("off");
+        execute("CREATE TABLE names (name VARCHAR PRIMARY KEY)");
+        simulator.awaitResult(cluster.editCatalog(editor ->
+                editor.editRows("names", _ -> RowEdit.of(true, List.of(), List.of(List.of("k0"))), _ -> {})));
+        execute("CREATE QUERY joined AS SELECT e.name FROM events e JOIN names n ON e.name = n.name");
+        runFeed(3000);
+        assertOutputEqualsReference();
+
+        assertThat(getProgress("joined").explainState())
+                .endsWith("the join with names has dropped 27 rows, with keys such as k1");
+    }
+
+    @Test
+    void advancesIdlePartitionsWithTheOthersAndThenWithTheClock() {
+        startCluster("2 s");
+        for (int round = 0; round < 100; round++) {
+            appendEvent(0, 0);
+            simulator.runFor(100);
+        }
+        assertThat(countRecords("bullpen.results.totals")).isBetween(80, 99);
+        assertThat(getCatalog().getStream("events").advances())
+                .extracting(SourcePoint::partition)
+                .containsExactly(1);
+
+        long version = getCatalog().version();
+        simulator.runFor(300_000);
+
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(100);
+        assertThat(getCatalog().getStream("events").advances()).hasSize(2);
+        assertThat(getCatalog().version() - version).isLessThan(80);
+        appendEvent(1, 60_000);
+        appendEvent(1, 0);
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(1);
+    }
+
+    @Test
+    void neverAdvancesAPartitionWithUnreadRecords() {
+        startCluster("2 s");
+        runFeed(3000);
+        cluster.getProcess("worker").delayRequests("events", 20_000);
+        runFeed(1000);
+        simulator.runFor(15_000);
+
+        assertThat(getCatalog().getStream("events").advances()).isEmpty();
+    }
+
+    @Test
+    void startsFromRecordedMarks() {
+        startCluster("off");
+        for (int ageMinutes : new int[] {55, 35, 50, 15}) {
+            appendEvent(0, ageMinutes * 60_000L);
+            appendEvent(1, ageMinutes * 60_000L);
+            simulator.runFor(15_000);
+        }
+        execute("CREATE QUERY recent WITH ('start' = '2027-01-07 23:30:00') AS " + TOTALS);
+        assertThat(getCatalog().listStartPoints(getProgress("recent").entry()))
+                .extracting(SourcePoint::offset)
+                .containsExactly(1L, 1L);
+        assertOutputEqualsReference();
+
+        // The oldest retained record of partition 0 is now the late one.
+        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), 2));
+        execute("CREATE QUERY retained WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name = 'k0'");
+        runFeed(100);
+        simulator.runFor(5000);
+
+        assertThat(countRecords("bullpen.results.retained")).isEqualTo(1);
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
+    }
+}

@@ -1,0 +1,146 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.task.CheckpointStore;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.simulation.SimulatedLog;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class StorageFaultTest extends ClusterFixture {
+    private static final int DATAFLOW_ID = 2;
+    private static final String CHECKPOINT_TOPIC = Namespace.DEFAULT.getCheckpointTopic(DATAFLOW_ID);
+
+    /** A record that this release must refuse. */
+    enum Damage {
+        CORRUPT(1, "is corrupt"),
+        NEWER(0, "has format version 9");
+
+        private final int checksumError;
+        private final String expectedText;
+
+        Damage(int checksumError, String expectedText) {
+            this.checksumError = checksumError;
+            this.expectedText = expectedText;
+        }
+
+        void appendRecord(SimulatedLog log, LogPartition partition, String key) {
+            byte[] body = {9, 1, '{', '}'};
+            CRC32C checksum = new CRC32C();
+            checksum.update(body);
+            ByteWriter value = new ByteWriter();
+            value.writeInt((int) checksum.getValue() + checksumError);
+            value.writeBytes(body, 0, body.length);
+            log.appendRecord(partition, ByteSlice.ofUtf8(key), value.toSlice(), Map.of());
+        }
+    }
+
+    @BeforeEach
+    void runUntilCheckpointed() {
+        startCluster("off");
+        runFeed(5000);
+    }
+
+    @Test
+    void failsWhenRetentionHasRemovedANeededOffset() {
+        cluster.getProcess("worker").kill();
+        runFeed(1000);
+        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 1), 55));
+
+        assertRecoveryFails("source records are no longer available", new LogPartition("events", 1).toString());
+    }
+
+    @Test
+    void failsWhenTheSourceTopicIsRecreated() {
+        cluster.getProcess("worker").kill();
+        log.deleteTopic("events");
+        log.ensureTopic("events", 2);
+        runFeed(10_000);
+
+        assertRecoveryFails("source records are no longer available", "events");
+    }
+
+    @Test
+    void failsWhenTheCheckpointTopicIsDeleted() {
+        cluster.getProcess("worker").kill();
+        log.deleteTopic(CHECKPOINT_TOPIC);
+
+        assertRecoveryFails("state file", CHECKPOINT_TOPIC);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesAnUnreadablePosition(Damage damage) {
+        cluster.getProcess("worker").kill();
+        damage.appendRecord(log, Namespace.DEFAULT.getPositionPartition(), DATAFLOW_ID + "/0");
+
+        assertRecoveryFails("position record", damage.expectedText);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesAnUnreadableCheckpoint(Damage damage) {
+        cluster.getProcess("worker").kill();
+        simulator.runFor(500);
+        int unusedPartition = CheckpointStore.PARTITION_COUNT - 1;
+        damage.appendRecord(log, new LogPartition(CHECKPOINT_TOPIC, unusedPartition), "file");
+        Checkpoint.StateFile file = new Checkpoint.StateFile("file", unusedPartition, new OffsetRange(0, 1), 2);
+        var progress = new PositionLog.CheckpointProgress(
+                1, new Checkpoint(Position.BEGINNING, List.of(), List.of(List.of(file))));
+        simulator.awaitResult(client.openWriter("test")
+                .thenCompose(writer ->
+                        writer.commit(List.of(PositionLog.encodeProgress(Namespace.DEFAULT, DATAFLOW_ID, progress)))));
+
+        assertRecoveryFails("checkpoint record", damage.expectedText);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void stopsANodeAtAnUnreadableCatalog(Damage damage) {
+        damage.appendRecord(log, Namespace.DEFAULT.getCatalogPartition(), "0");
+
+        assertThatThrownBy(() -> simulator.runFor(2000))
+                .rootCause()
+                .hasMessageContainingAll("catalog record", damage.expectedText);
+    }
+
+    @Test
+    void boundsCheckpointAndPositionStorage() {
+        runFeed(20_000);
+        int stateFileCount = countRecords(CHECKPOINT_TOPIC);
+        runFeed(60_000);
+
+        assertThat(countRecords(CHECKPOINT_TOPIC)).isBetween(2, stateFileCount + 2);
+        // Task 0 writes no output, so it has no position.
+        assertThat(simulator.awaitResult(PositionLog.listKeys(client, Namespace.DEFAULT)))
+                .isEqualTo(Map.of(DATAFLOW_ID, List.of("2/1", "2/checkpoint")));
+    }
+
+    /** Expects that the query commits nothing more, reports the cause, and can be dropped. */
+    private void assertRecoveryFails(String... expectedTexts) {
+        simulator.runFor(500);
+        int rowCount = countRecords("bullpen.results.totals");
+        cluster.restartNode("worker");
+        runFeed(10_000);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+        assertThat(getProgress("totals").explainState()).contains(expectedTexts);
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(rowCount);
+        execute("DROP QUERY totals");
+        assertThat(getCatalog().dataflows()).isEmpty();
+    }
+}

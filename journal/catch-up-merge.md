@@ -1,0 +1,45 @@
+# Merging a catch-up dataflow into the primary
+
+## Problem
+
+A query that started in the past kept its own dataflow, so the topic was fetched and decoded twice for as long as the
+query existed. A pause of a second in a script of `'earliest'` queries had the same lasting cost.
+
+## Options
+
+Only the chosen one was built, so the others have no measurements.
+
+| Option | Outcome |
+| --- | --- |
+| Start the query in the primary too, and switch when its state has converged | Never converges for unbounded frames, or for `ROWS` frames of rare keys |
+| Both checkpoint at one cut, and a new generation restores from both | Every other query waits for a fence and for a restore of all its state |
+| Hand over operators in memory | A replay across the cut still needs the state in the log, and both dataflows need the same tasks |
+| The catch-up dataflow checkpoints at the cut, and the running primary loads those files | Chosen. The primary waits for one checkpoint of the merged queries alone. |
+
+Loading is part of the plan change at the cut, so a recovery that replays the cut loads the same files by the same code.
+The files are deleted once the primary has a checkpoint strictly after the cut. One at the cut still has the old plan.
+
+Two dataflows may hold different state under one name, since a window that started later has seen fewer rows. The ID of
+the catch-up dataflow is therefore part of its queries' state names. The cost is that they never share state with others.
+
+## Cuts at the current position
+
+A cut used to be 1 ns above the last step, which a stalled watermark never reaches. That blocked a dropped query's name,
+and would have blocked merges. Allowing the current position has a race: tasks built the next graph when they finished a
+step, each from its own catalog version. They now build it when the next non-empty step is announced, after which no
+statement can change the plan for that time. An empty step first emits the partial aggregates of the old plan.
+
+## Suspension
+
+Keeping a suspended query's state defeats a state limit, and resuming with empty state loses results. A version of a
+query now has an output start besides its start, so it can rebuild state from the source and continue exactly. The same
+field replaces `HOP` queries.
+
+## Faults found
+
+- The simulation showed duplicate rows after two `RESUME` statements: the first left the old version marked as suspended.
+- With commit markers delayed by up to 3 s, one seed accepted no statement. A hold timed out after 1 s, and its retry
+  wrote another catalog version that the workers had to see within 1 s again. The timeout is now longer while a live
+  worker is behind. The first guess, that background actions were starved, was wrong.
+- Reading the code showed that the writer of an output depended on the query ID, so two versions of a query could commit
+  out of order. It now depends on the name.
