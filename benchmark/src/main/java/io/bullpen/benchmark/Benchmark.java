@@ -38,7 +38,9 @@ public record Benchmark(
 
             progress.accept("Comparing the output with the reference");
             VerificationReport verification = OutputVerifier.verifyOutput(
-                    log, Namespace.DEFAULT, settings.chooseVerification(run.getSentRecordCount()));
+                    log,
+                    Namespace.DEFAULT,
+                    settings.chooseVerification(run.getSentRecordCount()).withQueries(run.getRetainedQueryNames()));
             progress.accept(verification.formatText());
             return buildReport(describeConditions(settings), verification, measurements);
         }

@@ -10,9 +10,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +39,7 @@ final class BenchmarkRun {
     private final ClusterProcesses processes;
     private final Consumer<String> progress;
     private final Sampler sampler;
+    private List<String> retainedQueryNames = List.of();
     private @Nullable LatencyRecorder latency;
     private @Nullable ResultConsumer consumer;
 
@@ -64,10 +68,12 @@ final class BenchmarkRun {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(
                     generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
-            try (ResultConsumer results = new ResultConsumer(log.openReader(), queries, latency)) {
+            try (ResultConsumer results = new ResultConsumer(log.openReader(), queries, latency);
+                    var _ = new ResultTruncator(log, drawTruncatedTopics(queries))) {
                 consumer = results;
                 while (!generator.getCompletion().isDone()) {
                     takeSample(generator);
+                    killWorkerIfDue(generator.getStart());
                     Thread.sleep(SAMPLE_INTERVAL);
                 }
                 generator.getCompletion().join();
@@ -108,6 +114,36 @@ final class BenchmarkRun {
         return sampler.getSamples().getLast().sentRecordCount();
     }
 
+    /** Returns the queries whose results are all still in the log, or an empty list for every query. */
+    List<String> getRetainedQueryNames() {
+        return retainedQueryNames;
+    }
+
+    private List<String> drawTruncatedTopics(Collection<QueryEntry> queries) {
+        if (!settings.truncatesResults()) {
+            return List.of();
+        }
+        List<QueryEntry> shuffled = new ArrayList<>(queries);
+        Collections.shuffle(shuffled);
+        int retainedCount = Objects.requireNonNull(settings.sampledQueryCount());
+        retainedQueryNames = shuffled.stream()
+                .limit(retainedCount)
+                .map(entry -> entry.query().name())
+                .toList();
+        return shuffled.stream().skip(retainedCount).map(QueryEntry::topic).toList();
+    }
+
+    private void killWorkerIfDue(Instant feedStart) {
+        Duration killTime = settings.workerKillTime();
+        if (killTime == null || Instant.now().isBefore(feedStart.plus(killTime))) {
+            return;
+        }
+        if (processes.workers().size() < 2) {
+            throw new BenchmarkException("--kill-worker needs a local cluster with at least 2 workers");
+        }
+        processes.workers().getLast().destroyForcibly();
+    }
+
     private Duration createQueries() throws SQLException {
         progress.accept("Creating %d queries"
                 .formatted(settings.workload().queryStatements().size()));
@@ -129,6 +165,7 @@ final class BenchmarkRun {
                 generator.getProgress().getMaxLagMillis(),
                 sampler.getCheckpoints(),
                 sampler.getMaxSnapshotMillis(),
+                sampler.getMaxBufferedBytes(),
                 sampler.countGenerations(),
                 sampler.getPlanVersion(),
                 processes.readWorkerPeakMebibytes());

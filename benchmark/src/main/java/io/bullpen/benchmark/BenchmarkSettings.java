@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param warmUp the beginning of a paced feed, which is not measured
  * @param sampledQueryCount how many random queries to verify, or null for as many as the reference can run in about a minute
  * @param keyFraction the share of their result keys to verify
+ * @param workerKillTime when, after the start of a paced feed, the last worker gets SIGKILL; null for never
  */
 public record BenchmarkSettings(
         Workload workload,
         FeedOptions feed,
         Duration warmUp,
         @Nullable Integer sampledQueryCount,
-        double keyFraction) {
+        double keyFraction,
+        @Nullable Duration workerKillTime) {
+    private static final Duration MAX_UNTRUNCATED_DURATION = Duration.ofMinutes(3);
     private static final long REFERENCE_QUERY_EVENTS_PER_CORE = 200_000_000;
     private static final int MIN_SAMPLED_QUERY_COUNT = 6;
 
@@ -36,6 +39,11 @@ public record BenchmarkSettings(
         }
         // Refuses an invalid sample before the run rather than after it.
         var _ = new VerificationOptions.Sample(Objects.requireNonNullElse(sampledQueryCount, 1), keyFraction, 0);
+    }
+
+    /** Returns true if the run draws its queries at the start, and keeps the results of those alone. */
+    boolean truncatesResults() {
+        return sampledQueryCount != null && feed.schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0;
     }
 
     /** Draws the seed of a sample only now, when the output is complete, so the engine cannot know it. */

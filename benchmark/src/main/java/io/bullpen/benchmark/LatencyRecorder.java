@@ -1,6 +1,8 @@
 package io.bullpen.benchmark;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,8 +20,23 @@ final class LatencyRecorder {
     private final Histogram visibleLatency = new Histogram(SIGNIFICANT_DIGITS);
     private final Histogram recentLatency = new Histogram(SIGNIFICANT_DIGITS);
 
-    /** {@code visible} counts from the event time, and the others from the scheduled send time. */
-    record Summary(Histogram overall, String worstQueryName, Histogram worstQuery, Histogram visible, int queryCount) {}
+    private final List<Long> maxMillisBySecond = new ArrayList<>();
+    private long lastArrivalNanos = Long.MAX_VALUE;
+    private long longestGapNanos;
+
+    /**
+     * {@code visible} counts from the event time, and the others from the scheduled send time.
+     *
+     * @param maxMillisBySecond by the second of arrival after the warm-up; 0 if no row arrived
+     */
+    record Summary(
+            Histogram overall,
+            String worstQueryName,
+            Histogram worstQuery,
+            Histogram visible,
+            int queryCount,
+            long longestGapMillis,
+            List<Long> maxMillisBySecond) {}
 
     /** {@code sendTimes} maps a watermark to the scheduled send time of the record that reaches it. */
     LatencyRecorder(LongFunction<OptionalLong> sendTimes, long warmUpEndNanos) {
@@ -40,7 +57,18 @@ final class LatencyRecorder {
                     .computeIfAbsent(query, _ -> new Histogram(SIGNIFICANT_DIGITS))
                     .recordValueWithCount(latencyMillis, rowCount);
             visibleLatency.recordValueWithCount(roundUpToMillis(arrivalNanos - watermarkNanos), rowCount);
+            recordArrival(arrivalNanos, latencyMillis);
         }
+    }
+
+    private void recordArrival(long arrivalNanos, long latencyMillis) {
+        longestGapNanos = Math.max(longestGapNanos, arrivalNanos - lastArrivalNanos);
+        lastArrivalNanos = arrivalNanos;
+        int second = (int) (roundUpToMillis(arrivalNanos - warmUpEndNanos) / 1000);
+        while (maxMillisBySecond.size() <= second) {
+            maxMillisBySecond.add(0L);
+        }
+        maxMillisBySecond.set(second, Math.max(maxMillisBySecond.get(second), latencyMillis));
     }
 
     /** Returns the 99th percentile since the previous call, during the warm-up too. */
@@ -63,7 +91,9 @@ final class LatencyRecorder {
                         worst.getKey(),
                         worst.getValue().copy(),
                         visibleLatency.copy(),
-                        commitLatencies.size()));
+                        commitLatencies.size(),
+                        roundUpToMillis(longestGapNanos),
+                        List.copyOf(maxMillisBySecond)));
     }
 
     private static long roundUpToMillis(long nanos) {

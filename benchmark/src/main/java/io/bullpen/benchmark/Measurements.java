@@ -23,6 +23,7 @@ record Measurements(
         long maxGeneratorDelayMillis,
         List<Sampler.CheckpointCost> checkpoints,
         long maxSnapshotMillis,
+        long maxBufferedBytes,
         long generationCount,
         int planVersion,
         List<Long> workerPeakMebibytes) {
@@ -117,6 +118,7 @@ record Measurements(
     }
 
     private void addLag(Report.Section section) {
+        section.addValue("max_buffered_mib", maxBufferedBytes >> 20);
         Map<Long, Long> lagBySecond = new TreeMap<>();
         samples.forEach(sample -> lagBySecond.merge(
                 Duration.between(samples.getFirst().time(), sample.time()).toSeconds(), sample.getLag(), Math::max));
@@ -132,6 +134,8 @@ record Measurements(
         section.addValue("worst_query", summary.worstQueryName());
         addPercentiles(section, "worst_query", summary.worstQuery());
         addPercentiles(section, "trade_to_visible", summary.visible());
+        section.addValue("longest_output_gap_ms", summary.longestGapMillis());
+        section.addValue("max_ms_by_second", summary.maxMillisBySecond());
     }
 
     private static void addPercentiles(Report.Section section, String name, Histogram histogram) {

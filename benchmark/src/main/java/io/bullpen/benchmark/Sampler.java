@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Polls the operating system and the coordinator, and keeps the history. */
 final class Sampler {
@@ -25,6 +26,7 @@ final class Sampler {
     private final Map<Sample.TaskId, Long> computedRowsByTask = new HashMap<>();
     private final Map<Integer, Long> readOffsets = new HashMap<>();
     private long maxSnapshotMillis;
+    private long maxBufferedBytes;
     private int planVersion;
 
     record CheckpointCost(long durationMillis, long byteCount) {}
@@ -67,6 +69,11 @@ final class Sampler {
         return maxSnapshotMillis;
     }
 
+    /** Returns the most bytes that waited in memory at one time, in the readers and sinks of all tasks together. */
+    long getMaxBufferedBytes() {
+        return maxBufferedBytes;
+    }
+
     int getPlanVersion() {
         return planVersion;
     }
@@ -107,7 +114,9 @@ final class Sampler {
     }
 
     private Sample.Counters readCounters() throws SQLException {
+        var bufferedBytes = new LongAdder();
         cluster.visitRows("SHOW TASKS", row -> {
+            bufferedBytes.add(row.getLong("buffered_bytes") + row.getLong("uncommitted_bytes"));
             var task = new Sample.TaskId(row.getInt("dataflow"), row.getInt("generation"), row.getInt("task"));
             computedRowsByTask.put(task, row.getLong("computed_rows"));
             planVersion = Math.max(planVersion, row.getInt("plan_version"));
@@ -123,6 +132,7 @@ final class Sampler {
                         new CheckpointCost(row.getLong("checkpoint_duration_millis"), row.getLong("checkpoint_bytes")));
             }
         });
+        maxBufferedBytes = Math.max(maxBufferedBytes, bufferedBytes.sum());
         return taskCounters.values().stream().reduce(Sample.Counters.ZERO, Sample.Counters::add);
     }
 }

@@ -74,7 +74,7 @@ class ReportTest {
                         new Sample.Counters(2500, 0, 0),
                         Map.of(new Sample.TaskId(1, 1, 0), 300L, new Sample.TaskId(1, 1, 1), 100L)));
         var measurements = new Measurements(
-                Duration.ZERO, samples, recordLatencies().summarizeLatency(), 0, List.of(), 0, 1, 0, List.of());
+                Duration.ZERO, samples, recordLatencies().summarizeLatency(), 0, List.of(), 0, 0, 1, 0, List.of());
         var verification = new VerificationReport(new TreeMap<>(Map.of("rare", 1L)), 1, 0, 0, 0, null, differences);
         return Benchmark.buildReport(Map.of("workers", 2), verification, measurements);
     }

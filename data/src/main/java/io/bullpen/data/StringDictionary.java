@@ -12,11 +12,14 @@ public final class StringDictionary {
     private static final int FULL_ENTRY_COUNT = 1 << 21;
     private static final int FULL_BYTE_COUNT = 32 << 20;
 
+    /** A few frequent strings must not collide, because each collision is a mispredicted branch for many rows. */
+    private static final int MIN_SLOT_COUNT = 512;
+
     private final ByteWriter bytes = new ByteWriter();
     private int[] offsets = new int[9];
     private long[] hashes = new long[8];
     /** Open-addressed table of code + 1, in which 0 is an empty slot. */
-    private int[] slots = new int[16];
+    private int[] slots = new int[MIN_SLOT_COUNT];
 
     private int size;
 
@@ -104,7 +107,7 @@ public final class StringDictionary {
     private void grow() {
         offsets = Arrays.copyOf(offsets, size * 2 + 1);
         hashes = Arrays.copyOf(hashes, size * 2);
-        slots = new int[size * 4];
+        slots = new int[Math.max(MIN_SLOT_COUNT, size * 4)];
         for (int code = 0; code < size; code++) {
             insertCode(code);
         }

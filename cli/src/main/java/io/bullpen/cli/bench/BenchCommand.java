@@ -85,6 +85,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Verify this fraction of their result keys.")
     private double keyFraction = 1;
 
+    @Option(
+            names = "--kill-worker",
+            paramLabel = "AFTER",
+            description = "Send SIGKILL to one worker this long into a paced feed.")
+    private @Nullable Duration workerKillTime;
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
 
@@ -166,6 +172,7 @@ public final class BenchCommand implements Callable<Integer> {
                 feed,
                 Objects.requireNonNullElse(warmUp, defaultWarmUp),
                 sampledQueryCount,
-                keyFraction);
+                keyFraction,
+                workerKillTime);
     }
 }

@@ -90,6 +90,6 @@ public final class DemoCommand implements Callable<Integer> {
                 Parallelism.ofThreads(1));
         Workload workload =
                 Workload.readDirectory(directory, Path.of("standard.sql"), Map.of(), Map.of("format", "json"));
-        return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1);
+        return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1, null);
     }
 }

@@ -6,6 +6,7 @@ import io.bullpen.cluster.worker.Worker;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.environment.ThreadScheduler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -34,6 +35,20 @@ public final class WorkerCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "Task threads.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
+    @Option(
+            names = "--step-interval",
+            paramLabel = "DURATION",
+            defaultValue = "100ms",
+            description = "The least time between steps. A longer one costs latency and saves CPU.")
+    private Duration stepInterval = Duration.ZERO;
+
+    @Option(
+            names = "--checkpoint-interval",
+            paramLabel = "DURATION",
+            defaultValue = "5s",
+            description = "The time between checkpoints, and so the most that a recovery replays.")
+    private Duration checkpointInterval = Duration.ZERO;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (threadCount < 1) {
@@ -45,8 +60,11 @@ public final class WorkerCommand implements Callable<Integer> {
                 .mapToObj(index -> new ThreadScheduler("task-" + index))
                 .toList();
         TaskSettings settings = TaskSettings.forHeap(
-                Runtime.getRuntime().maxMemory() / threadCount,
-                node.getDataDirectory().resolve("spill"));
+                        Runtime.getRuntime().maxMemory() / threadCount,
+                        node.getDataDirectory().resolve("spill"))
+                .withIntervals(
+                        Math.clamp(stepInterval.toMillis(), 1, Integer.MAX_VALUE),
+                        Math.clamp(checkpointInterval.toMillis(), 1, Integer.MAX_VALUE));
         String id = node.resolveId(environment);
         Worker worker = new Worker(id, environment, taskThreads, settings);
         worker.start();
