@@ -16,8 +16,10 @@ On a live feed the cached tail is always out of date, so each statement would de
 Log timestamps cap event times, so the clock is an upper bound that needs no I/O. It replaces the scan for 5 s after
 one that found the stream within 1 s of the clock. This assumes that the coordinator's clock is not behind the log's.
 
-The bound has a cost: a future-dated record before the tail is not read, and a tail of only late records gives a start
-watermark that is too low. The start points are recorded, so replays agree with each other either way.
+The bound has a cost: a future-dated record before the tail is not read. A tail of only late records also gave a start
+watermark that was too low. The first scanned log timestamp bounds all earlier event times, so the scan now knows when
+that is possible, and repeats with 16 times the records. Scanning until it is certain would read the whole topic of a
+delayed feed, so beyond that it sends a notice.
 
 ## The time to create 300 queries
 
@@ -32,6 +34,9 @@ memory. One run each, on a shared 8-core machine. The request columns are sums o
 
 The guess was that scanning would dominate. It is topic creation. On a full local cluster with fsync and a feed of
 10,000 events/s, the 200 window queries took 33.4 s, so the goal of a few seconds is missed.
+
+With the linger at 0, all 300 queries took 40.0 s on a default local cluster with a feed of 1,000 events/s, at a load
+average of 27 on 8 cores. The dataflow had not started, so holds are not part of that time.
 
 Kafka can create many topics in one request, but a client sends its next statement only after the last has returned.
 Batching therefore means acknowledging a query before its topic exists. That was not built: a consumer could fail on
