@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,30 +160,9 @@ final class SlicePlanner {
                                     ? node
                                     : new PhysicalNode(
                                             node.id(), input.id(), new Exchange(rows.owner(), exchange.order())));
-                case PhysicalOperator.PaneAggregate _ -> addPane(node, rows);
                 default -> addSliced(node, rows);
             }
         }
-    }
-
-    /** If several branches after a pane need their partial aggregates at the owner, one exchange serves them all. */
-    private void addPane(PhysicalNode pane, SlicedRows rows) {
-        List<PhysicalNode> merges = findLocalMerges(pane).toList();
-        if (merges.stream().map(PhysicalNode::inputId).distinct().count() < 2) {
-            addSliced(pane, rows);
-            return;
-        }
-        resultsById.put(pane.id(), pane);
-        Routing placement = ((PhysicalOperator.WindowMerge) merges.getFirst().operator()).placement();
-        getConsumers(pane.id()).forEach(consumer -> addAfterExchange(consumer, new Exchange(placement, null)));
-    }
-
-    private Stream<PhysicalNode> findLocalMerges(PhysicalNode node) {
-        return switch (node.operator()) {
-            case PhysicalOperator.WindowMerge _ -> Stream.of(node);
-            case Exchange _ -> Stream.empty();
-            default -> getConsumers(node.id()).stream().flatMap(this::findLocalMerges);
-        };
     }
 
     private void addSliced(PhysicalNode node, SlicedRows output) {
