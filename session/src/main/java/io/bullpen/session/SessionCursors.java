@@ -82,6 +82,7 @@ final class SessionCursors {
     private final class FetchedRows implements ResultCursor<List<@Nullable Object>> {
         private final OpenCursor cursor;
         private long remainingCount;
+        private boolean incomplete;
 
         FetchedRows(OpenCursor cursor, long rowCount) {
             this.cursor = cursor;
@@ -90,9 +91,10 @@ final class SessionCursors {
 
         @Override
         public List<List<@Nullable Object>> readBatch() throws InterruptedException {
+            incomplete = true;
             Queue<List<@Nullable Object>> pendingRows = cursor.pendingRows();
             if (remainingCount > 0 && pendingRows.isEmpty()) {
-                pendingRows.addAll(readSource());
+                pendingRows.addAll(cursor.source().readBatch());
             }
             // A subscription has no last row, so ALL means the rows that are available.
             if (remainingCount == Long.MAX_VALUE && cursor.declaration().source() instanceof Statement.Subscribe) {
@@ -102,16 +104,15 @@ final class SessionCursors {
             for (; remainingCount > 0 && !pendingRows.isEmpty(); remainingCount--) {
                 batch.add(pendingRows.remove());
             }
+            incomplete = !batch.isEmpty();
             return batch;
         }
 
-        private List<List<@Nullable Object>> readSource() throws InterruptedException {
-            try {
-                return cursor.source().readBatch();
-            } catch (InterruptedException | RuntimeException e) {
-                // A client discards the rows of a failed FETCH, so continuing after them would skip rows.
-                closeCursor(cursor.declaration().name());
-                throw e;
+        /** A client discards the rows of a failed {@code FETCH}, so a cursor that continued after one would skip rows. */
+        @Override
+        public void close() {
+            if (incomplete && cursors.remove(cursor.declaration().name(), cursor)) {
+                cursor.source().close();
             }
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.task.RecordClassifier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -116,6 +117,24 @@ class ReadStatementsTest extends SessionFixture {
                 .hasSizeBetween(2, 10)
                 .allMatch(row -> row.endsWith("|1000"))
                 .endsWith("2027-01-07 23:59:59|1000");
+    }
+
+    @Test
+    void omitsRecordsAboveSizeLimit() throws InterruptedException {
+        for (int excess = 0; excess < 2; excess++) {
+            String trade = "{\"symbol\":\"S%d\",\"ts\":\"2027-01-08 00:00:00\"}".formatted(excess);
+            appendValue("trades", 0, trade + " ".repeat(RecordClassifier.MAX_VALUE_BYTES + excess - trade.length()));
+        }
+        assertThat(queryRows("SELECT symbol FROM trades LIMIT 5")).containsExactly("S0");
+    }
+
+    @Test
+    void endsSubscriptionToDroppedQuery() throws InterruptedException {
+        execute("DECLARE c CURSOR FOR SUBSCRIBE q");
+        appendResults(0, 1);
+        execute("DROP QUERY q");
+        assertThat(queryRows("FETCH c", "n")).containsExactly("0");
+        assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("dropped");
     }
 
     @Test

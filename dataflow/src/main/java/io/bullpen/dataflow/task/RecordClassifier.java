@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes source records and applies every rule that does not depend on the partition's watermark. */
 public final class RecordClassifier {
     public static final String HEARTBEAT_HEADER = "bullpen.watermark";
+    public static final int MAX_VALUE_BYTES = 1 << 20;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final RowDecoder decoder;
@@ -53,6 +54,11 @@ public final class RecordClassifier {
     public Kind classifyRecord(int partition, RecordCursor record, Vector[] columns, int row) {
         if (record.getValueLength() < 0) {
             return classifyHeartbeat(record);
+        }
+        if (record.getValueLength() > MAX_VALUE_BYTES) {
+            return rejectRecord(
+                    Kind.INVALID_RECORD,
+                    "the value has %d bytes; the limit is %d".formatted(record.getValueLength(), MAX_VALUE_BYTES));
         }
         String problem = decoder.decodeRow(
                 record.getValueArray(), record.getValueOffset(), record.getValueLength(), columns, row);

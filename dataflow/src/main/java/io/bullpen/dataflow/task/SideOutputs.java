@@ -84,7 +84,14 @@ final class SideOutputs {
         return Instant.EPOCH.plusNanos(timeNanos).toString();
     }
 
+    /** Truncates an oversized key or value, because a side record that its topic refuses would stop the dataflow. */
     private static byte @Nullable [] copyBytes(@Nullable ByteSlice slice) {
-        return slice == null ? null : slice.copyBytes();
+        return slice == null
+                ? null
+                : new ByteSlice(
+                                slice.array(),
+                                slice.offset(),
+                                Math.min(slice.length(), RecordClassifier.MAX_VALUE_BYTES))
+                        .copyBytes();
     }
 }

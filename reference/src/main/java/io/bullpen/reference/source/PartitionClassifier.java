@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies the records of one source partition, in offset order, and maintains its watermark. */
 public final class PartitionClassifier {
+    public static final int MAX_VALUE_BYTES = 1 << 20;
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final int KAFKA_MURMUR2_SEED = 0x9747b28c;
 
@@ -51,6 +52,9 @@ public final class PartitionClassifier {
         applyAdvances(record.offset());
         if (record.value() == null) {
             return classifyHeartbeat(record);
+        }
+        if (record.value().length > MAX_VALUE_BYTES) {
+            return excludeRecord(record, Reason.INVALID_RECORD);
         }
         try {
             return classifyRow(record, RowFormats.decodeRow(record.value(), table));

@@ -7,9 +7,11 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.expression.TimeValues;
+import io.bullpen.reference.source.PartitionClassifier;
 import io.bullpen.reference.source.RecordOutcome;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -37,8 +39,8 @@ final class SideRecords {
                         watermarkNanos == Long.MIN_VALUE
                                 ? null
                                 : TimeValues.toInstant(watermarkNanos).toString())
-                .put("key", excluded.record().key())
-                .put("value", excluded.record().value())
+                .put("key", truncateBytes(excluded.record().key()))
+                .put("value", truncateBytes(excluded.record().value()))
                 .toString();
     }
 
@@ -69,6 +71,10 @@ final class SideRecords {
                     .path("query_id");
             return !queryId.isInt() || queryIds.contains(queryId.intValue());
         };
+    }
+
+    private static byte @Nullable [] truncateBytes(byte @Nullable [] bytes) {
+        return bytes == null ? null : Arrays.copyOf(bytes, Math.min(bytes.length, PartitionClassifier.MAX_VALUE_BYTES));
     }
 
     private static String normalizeRecord(byte[] json, List<String> fields) {

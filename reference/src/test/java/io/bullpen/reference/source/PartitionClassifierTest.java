@@ -87,6 +87,14 @@ class PartitionClassifierTest {
         assertThat(classifyRecord(trade, null)).isEqualTo("WRONG_PARTITION");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1048576, Accepted", "1048577, INVALID_RECORD"})
+    void limitsValueSize(int byteCount, String expectedOutcome) {
+        String trade = StoredInput.formatTrade("A", 1, 0);
+        assertThat(classifyRecord(trade + " ".repeat(byteCount - trade.length()), null))
+                .isEqualTo(expectedOutcome);
+    }
+
     private List<String> classifyTrades(long... timesMillis) {
         return Arrays.stream(timesMillis)
                 .mapToObj(millis -> classifyRecord(StoredInput.formatTrade("A", 1, millis), null))
