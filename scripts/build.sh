@@ -5,7 +5,7 @@ build_directory=$BULLPEN_HOME/.build
 
 # Hashes contents rather than modification times, so that a build stays valid when the tree is copied.
 compute_source_hash() (
-    cd "$BULLPEN_HOME"
+    cd "$BULLPEN_HOME" || exit
     find pom.xml ./*/pom.xml ./*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum | tr ' ' -
 )
 
@@ -18,7 +18,7 @@ build_distribution() (
     echo "bullpen: building; the first build downloads its libraries" >&2
     require_command mvn maven
     rm -rf "$staging"
-    cd "$BULLPEN_HOME"
+    cd "$BULLPEN_HOME" || exit
     if ! mvn --batch-mode --threads 1C --projects "$module" --also-make -Dmaven.test.skip \
         -Ddistribution.directory="$staging" package >"$log" 2>&1 </dev/null; then
         grep -m 10 ERROR "$log" >&2 || true

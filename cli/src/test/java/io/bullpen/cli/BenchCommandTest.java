@@ -14,7 +14,7 @@ class BenchCommandTest {
     @Test
     void measuresAndVerifiesOnTemporaryCluster() throws IOException {
         String output = runBench("--partitions 4 --workers 1 --threads 2 --worker-heap 384m --json --base-port "
-                        + LocalClusterTest.findBasePort())
+                        + ProcessCluster.findBasePort())
                 .assertSuccess();
         JsonNode report = new ObjectMapper().readTree(output);
         assertThat(report.at("/correctness/equals_reference").asBoolean()).isTrue();

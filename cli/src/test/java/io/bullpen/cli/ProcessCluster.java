@@ -1,0 +1,92 @@
+package io.bullpen.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.cli.local.LocalCluster;
+import io.bullpen.cli.local.LocalStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Real broker, coordinator and worker processes in {@code directory}, and the client programs that tests run against them. */
+record ProcessCluster(Path directory) {
+    private static final int PORT_COUNT = 40;
+    private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(5);
+
+    void startNodes(int workerCount) {
+        runCommand("cluster start --workers %d --threads 1 --worker-heap 512m --no-sync --base-port %d"
+                .formatted(workerCount, findBasePort()));
+    }
+
+    void killNodes() throws IOException, InterruptedException {
+        new LocalCluster(directory).killNodes();
+    }
+
+    String runCommand(String words, String... arguments) {
+        return CommandResult.runOnCluster(directory, words, arguments).assertSuccess();
+    }
+
+    LocalStatus readStatus() throws IOException {
+        return new ObjectMapper().readValue(runCommand("cluster status --json"), LocalStatus.class);
+    }
+
+    ClientProcess startPsql(String... commands) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(
+                "psql",
+                "-XAt",
+                "--set=ON_ERROR_STOP=1",
+                "--dbname=" + readStatus().sql()));
+        Arrays.stream(commands).forEach(command -> arguments.add("--command=" + command));
+        return startClient(arguments);
+    }
+
+    ClientProcess startClient(List<String> arguments) throws IOException {
+        Path output = Files.createTempFile(directory, "client", ".out");
+        Path errors = Files.createTempFile(directory, "client", ".err");
+        return new ClientProcess(
+                new ProcessBuilder(arguments)
+                        .redirectOutput(output.toFile())
+                        .redirectError(errors.toFile())
+                        .start(),
+                output,
+                errors);
+    }
+
+    /** Searches below the ephemeral ports, from a start that differs between concurrent builds. */
+    static int findBasePort() {
+        int start = Integer.getInteger("test.basePort", 11_200)
+                + (int) (ProcessHandle.current().pid() % 20) * PORT_COUNT;
+        return IntStream.iterate(start, port -> port + PORT_COUNT)
+                .filter(first -> IntStream.range(first, first + PORT_COUNT).allMatch(ProcessCluster::isPortFree))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    static ServerSocket bindPort(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+
+    private static boolean isPortFree(int port) {
+        try (var _ = bindPort(port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** A client program whose standard output and error go to files. */
+    record ClientProcess(Process process, Path output, Path errors) {
+        CommandResult awaitResult() throws IOException, InterruptedException {
+            if (!process.waitFor(CLIENT_TIMEOUT)) {
+                process.destroyForcibly();
+            }
+            return new CommandResult(process.waitFor(), Files.readString(output), Files.readString(errors));
+        }
+    }
+}

@@ -1,0 +1,40 @@
+# Subscriptions and previews
+
+**Problem.** Analysts read results and try queries beside 300 running ones, and none of that may slow a dataflow or
+exhaust the leader's heap. The alternatives below were rejected by reasoning; only the chosen ones were built.
+
+## Where subscribers get rows
+
+Pushing rows from the sinks needs a queue per subscriber, and a rule for when it fills. Reading the result topic needs
+neither: the topic is the queue, and the cursor fetches when the socket has room. The cost is one more Kafka read per
+subscriber, and decoding on the coordinator.
+
+A resume position could be an event time or a vector of offsets. Result records need not contain their event time, and
+many share one, so it is offsets, in an extra column of every row. The first draft identified only the topic. Reading
+the replacement code showed that a replacement may change the columns, and Avro would then read a `DECIMAL(2, 1)` of
+1.5 as a `DECIMAL(3, 2)` of 0.15 without any error. Such reads are refused, and a position also identifies the schema.
+
+## How much a preview reads
+
+| option | outcome |
+| --- | --- |
+| A fixed number of the last records, sorted in memory | At 2 million trades/s, 262,144 records are 0.13 s, less than any window. Partitions with different rates also cover different times, so sums would be silently too low. |
+| Follow the live stream until `LIMIT` is reached | Never returns on an idle topic, and takes an hour for hourly bars. |
+| Search each partition back to a common event time, then stream in steps | Chosen. Memory is operator state plus the rows above the watermark, whatever the span. |
+
+The search doubles its distance, so it reads at most twice the needed records. A step is at most one slide long, since
+one final step would hold every remaining result of a day-long `CUMULATE` at once.
+
+## psql's catalog queries
+
+They use joins, arrays, regular expressions and `regclass`, which the binder has no other use for. They are recognized
+by their select lists instead. psql treats an OID as text, so a name serves as one. This ties the code to psql's
+wording, which `ClientDriversTest` checks with the real program.
+
+## Cost per construct
+
+`SqlCostBenchmark` was written to find per-row costs that grow with the frame, and found none proportional to it. For
+frames 1,000 times as long, `COUNT(DISTINCT)` went from 169 to 396 ns (`ROWS`) and from 269 to 505 ns (`RANGE`). Cache
+misses in its larger sets are the likely cause; it was not profiled. The costliest constructs that do not depend on the
+frame were `STDDEV` over a frame (394 to 621 ns) and `CAST` of a decimal to `VARCHAR` (419 ns), on a heavily shared
+machine. docs/sql-costs.md has the table.
