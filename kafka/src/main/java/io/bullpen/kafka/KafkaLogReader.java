@@ -17,15 +17,18 @@ import io.bullpen.kafka.client.PartitionLeader;
 import io.bullpen.kafka.client.ReceiveArena;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -40,6 +43,7 @@ import org.apache.kafka.common.utils.Timer;
 final class KafkaLogReader implements LogReader {
     private static final int MAX_WAIT_MILLIS = BrokerClient.REQUEST_TIMEOUT_MILLIS / 5;
     private static final int MAX_SHARED_WAIT_MILLIS = 50;
+    private static final int LEADER_CHECK_MILLIS = 2000;
 
     private final ClientSession session;
     private final ReceiveArena arena;
@@ -54,6 +58,9 @@ final class KafkaLogReader implements LogReader {
      * while records arrive, and grows while none do.
      */
     private int sharedWaitMillis;
+
+    private final Timer leaderCheckTimer = Time.SYSTEM.timer(LEADER_CHECK_MILLIS);
+    private final Set<Node> brokersWithRecords = new HashSet<>();
 
     private record PartitionId(Uuid topicId, int index) {}
 
@@ -97,8 +104,7 @@ final class KafkaLogReader implements LogReader {
 
     private List<FetchedRecords> fetchOnce(List<PartitionFetch> fetches, int maxWaitMillis) {
         arena.releaseAll();
-        session.getMetadata()
-                .loadLeaders(fetches.stream().map(PartitionFetch::partition).toList());
+        loadLeaders(fetches);
         Map<Node, FetchRequestData> requests = new LinkedHashMap<>();
         for (PartitionFetch fetch : fetches) {
             PartitionLeader leader = findLeader(fetch);
@@ -119,6 +125,23 @@ final class KafkaLogReader implements LogReader {
         session.getClient().executeCalls(calls);
         Map<PartitionId, PartitionData> responses = collectResponses(calls);
         return fetches.stream().map(fetch -> readPartition(fetch, responses)).toList();
+    }
+
+    /** A deposed leader looks like an idle one, so a leader that returns no records is confirmed periodically. */
+    private void loadLeaders(List<PartitionFetch> fetches) {
+        List<LogPartition> partitions =
+                fetches.stream().map(PartitionFetch::partition).toList();
+        session.getMetadata().loadLeaders(partitions);
+        leaderCheckTimer.update();
+        if (leaderCheckTimer.isExpired()) {
+            if (!fetches.stream()
+                    .allMatch(fetch ->
+                            brokersWithRecords.contains(findLeader(fetch).broker()))) {
+                session.getMetadata().tryConfirmLeaders(partitions);
+            }
+            brokersWithRecords.clear();
+            leaderCheckTimer.updateAndReset(LEADER_CHECK_MILLIS);
+        }
     }
 
     private PartitionLeader findLeader(PartitionFetch fetch) {
@@ -182,6 +205,7 @@ final class KafkaLogReader implements LogReader {
         checkResponse(fetch, response);
         CommittedBatches committed = CommittedBatches.parseResponse(response, fetch.offset());
         if (committed.nextOffset() > fetch.offset()) {
+            brokersWithRecords.add(findLeader(fetch).broker());
             positions.put(id, new ReadPosition(committed.nextOffset(), committed.lastLeaderEpoch()));
         } else if (response.lastStableOffset() > fetch.offset()) {
             raisedByteLimits.put(fetch.partition(), Math.clamp(2L * getByteLimit(fetch), 1, Integer.MAX_VALUE));
@@ -195,9 +219,15 @@ final class KafkaLogReader implements LogReader {
                 response.highWatermark());
     }
 
-    private static void checkResponse(PartitionFetch fetch, PartitionData response) {
+    private void checkResponse(PartitionFetch fetch, PartitionData response) {
         Errors error = Errors.forCode(response.errorCode());
         if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(response)) {
+            PartitionLeader leader = findLeader(fetch);
+            if (!session.getMetadata().tryConfirmLeaders(List.of(fetch.partition()))
+                    || findLeader(fetch).epoch() != leader.epoch()) {
+                throw new NotLeaderOrFollowerException(
+                        describeFetch(fetch) + " is unknown to a broker that may no longer lead");
+            }
             throw new LogException(
                     Reason.DATA_MISSING,
                     describeFetch(fetch) + " is missing: retention, deletion or truncation removed it",

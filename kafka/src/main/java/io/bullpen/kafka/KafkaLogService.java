@@ -12,6 +12,7 @@ import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
 import io.bullpen.kafka.client.BrokerClient;
+import io.bullpen.kafka.client.BrokerHealth;
 import io.bullpen.kafka.client.ClientSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.ReceiveArena;
@@ -22,17 +23,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
@@ -50,12 +49,16 @@ public final class KafkaLogService implements LogService {
     /** A record of 8 MiB and the framing of its batch. */
     private static final int MAX_MESSAGE_BYTES = (8 << 20) + (64 << 10);
 
+    private static final int MAX_IDLE_SESSION_COUNT = 8;
+
     private final String bootstrapServers;
     private final AdminClientConfig configuration;
     private final RetryPolicy retryPolicy;
     private final CompressionType compression;
     private final PagePool pagePool = new PagePool();
     private final Set<ClientSession> sessions = ConcurrentHashMap.newKeySet();
+    private final Queue<ClientSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
+    private final BrokerHealth health = new BrokerHealth();
     private final Admin admin;
     private final TopicCreator topicCreator;
 
@@ -129,33 +132,15 @@ public final class KafkaLogService implements LogService {
 
     @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
-        return findTopic(topic).thenCompose(description -> {
-            int partitionCount = description
-                    .orElseThrow(() ->
-                            new LogException(Reason.DATA_MISSING, "topic \"%s\" does not exist".formatted(topic), null))
-                    .partitions()
-                    .size();
-            // The ends are listed last, so that none is below its start.
-            return listOffsets(topic, partitionCount, OffsetSpec.earliest())
-                    .thenCompose(starts -> listOffsets(topic, partitionCount, OffsetSpec.latest())
-                            .thenApply(ends -> IntStream.range(0, partitionCount)
-                                    .mapToObj(index -> new OffsetRange(starts[index], ends[index]))
-                                    .toList()));
-        });
-    }
-
-    private CompletableFuture<long[]> listOffsets(String topic, int partitionCount, OffsetSpec position) {
-        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
-                .mapToObj(index -> new TopicPartition(topic, index))
-                .toList();
-        var request = partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> position));
-        return adaptFuture(
-                        "list the offsets of topic \"%s\"".formatted(topic),
-                        admin.listOffsets(request).all())
-                .thenApply(offsets -> partitions.stream()
-                        .map(offsets::get)
-                        .mapToLong(ListOffsetsResultInfo::offset)
-                        .toArray());
+        ClientSession session = Objects.requireNonNullElseGet(idleSessions.poll(), () -> openSession(MemoryPool.NONE));
+        return session.submitOperation(
+                        "list the offsets of topic \"%s\" on Kafka at %s".formatted(topic, bootstrapServers),
+                        new OffsetLister(session, topic)::listRanges)
+                .whenComplete((_, _) -> {
+                    if (!idleSessions.offer(session)) {
+                        session.close();
+                    }
+                });
     }
 
     @Override
@@ -222,7 +207,7 @@ public final class KafkaLogService implements LogService {
     }
 
     private ClientSession openSession(MemoryPool responseMemory) {
-        ClientSession session = new ClientSession(configuration, retryPolicy, responseMemory, sessions::remove);
+        ClientSession session = new ClientSession(configuration, retryPolicy, health, responseMemory, sessions::remove);
         sessions.add(session);
         return session;
     }

@@ -74,10 +74,15 @@ final class TransactionCoordinatorClient {
 
     private <R extends AbstractResponse> R callCoordinator(AbstractRequest.Builder<?> request, Class<R> responseType) {
         return session.callWithRetries(() -> {
+            boolean cached = coordinator != null;
             Node broker = coordinator == null ? findCoordinator() : coordinator;
             // Any failure makes the next attempt look the coordinator up again.
             coordinator = null;
             R response = session.getClient().executeCall(broker, request, responseType);
+            if (cached && response.errorCounts().containsKey(Errors.INVALID_TXN_STATE)) {
+                // A deposed coordinator that is cut off from its successor has not seen the transaction begin.
+                throw Errors.NOT_COORDINATOR.exception();
+            }
             response.errorCounts().keySet().forEach(Errors::maybeThrow);
             coordinator = broker;
             return response;

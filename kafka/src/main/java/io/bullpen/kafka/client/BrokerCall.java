@@ -33,11 +33,19 @@ public final class BrokerCall {
     }
 
     String getAddress() {
+        return formatAddress(broker);
+    }
+
+    static String formatAddress(Node broker) {
         return broker.host() + ":" + broker.port();
     }
 
     AbstractRequest.Builder<?> getRequest() {
         return request;
+    }
+
+    boolean hasResponse() {
+        return response != null;
     }
 
     boolean isDone() {

@@ -36,10 +36,12 @@ public final class BrokerClient implements AutoCloseable {
     private final Metrics metrics = new Metrics();
     private final ApiVersions apiVersions = new ApiVersions();
     private final Map<String, Node> connectionsByAddress = new HashMap<>();
+    private final BrokerHealth health;
     private final NetworkClient network;
     private volatile boolean cancelled;
 
-    public BrokerClient(AdminClientConfig configuration, MemoryPool responseMemory) {
+    public BrokerClient(AdminClientConfig configuration, BrokerHealth health, MemoryPool responseMemory) {
+        this.health = health;
         LogContext logContext = new LogContext();
         Selector selector = new Selector(
                 NetworkReceive.UNLIMITED,
@@ -92,6 +94,7 @@ public final class BrokerClient implements AutoCloseable {
                 timeoutMillis = Math.min(timeoutMillis, sendCalls(entry.getKey(), entry.getValue(), now));
             }
             if (calls.stream().allMatch(BrokerCall::isDone)) {
+                calls.forEach(health::recordOutcome);
                 return;
             }
             network.poll(timeoutMillis, now);

@@ -26,12 +26,13 @@ public final class ClientSession implements AutoCloseable {
     public ClientSession(
             AdminClientConfig configuration,
             RetryPolicy retryPolicy,
+            BrokerHealth health,
             MemoryPool responseMemory,
             Consumer<ClientSession> closeListener) {
         this.retryPolicy = retryPolicy;
         this.closeListener = closeListener;
-        client = new BrokerClient(configuration, responseMemory);
-        metadata = new MetadataCache(client, configuration.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG));
+        client = new BrokerClient(configuration, health, responseMemory);
+        metadata = new MetadataCache(client, health, configuration.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG));
     }
 
     /** Queues {@code operation}, which may use the other methods. Its failure becomes a {@link LogException}. */

@@ -1,10 +1,17 @@
 package io.bullpen.kafka.client;
 
 import io.bullpen.environment.log.LogPartition;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -13,16 +20,25 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
 
-/** The partition leaders that one client has looked up. Owned by the thread of its {@link BrokerClient}. */
+/**
+ * The partition leaders that one client has looked up. Owned by the thread of its {@link BrokerClient}.
+ *
+ * <p>A broker that is cut off from its controller does not learn that it was deposed. It keeps naming itself as the
+ * leader and serves its outdated log without an error. So a known leader epoch never decreases here, and a client that
+ * needs the latest records calls {@link #tryConfirmLeaders}.
+ */
 public final class MetadataCache {
     private final BrokerClient client;
+    private final BrokerHealth health;
     private final List<Node> bootstrapServers;
     private final Map<LogPartition, PartitionLeader> leaders = new HashMap<>();
+    private final Set<LogPartition> validPartitions = new HashSet<>();
     private List<Node> brokers = List.of();
     private int serverIndex;
 
-    MetadataCache(BrokerClient client, List<String> bootstrapAddresses) {
+    MetadataCache(BrokerClient client, BrokerHealth health, List<String> bootstrapAddresses) {
         this.client = client;
+        this.health = health;
         bootstrapServers = bootstrapAddresses.stream()
                 .map(address -> new Node(-1, Utils.getHost(address), Utils.getPort(address)))
                 .toList();
@@ -30,28 +46,57 @@ public final class MetadataCache {
 
     /** Returns the server for requests that any broker can answer. */
     public Node getAnyBroker() {
-        int index = serverIndex % (bootstrapServers.size() + brokers.size());
-        return index < bootstrapServers.size()
-                ? bootstrapServers.get(index)
-                : brokers.get(index - bootstrapServers.size());
+        List<Node> servers = new ArrayList<>(brokers);
+        servers.addAll(bootstrapServers);
+        Collections.rotate(servers, -serverIndex);
+        return health.sortBrokers(servers).getFirst();
     }
 
-    /** Forgets all leaders, and takes the next answer from another broker. */
+    /** Makes every partition need a new lookup, and takes the next answer from another broker. */
     void invalidateLeaders() {
-        leaders.clear();
+        validPartitions.clear();
         serverIndex++;
     }
 
     /** Requests the metadata of those {@code partitions} that are not cached. */
     public void loadLeaders(Collection<LogPartition> partitions) {
-        List<String> topics = partitions.stream()
-                .filter(partition -> !leaders.containsKey(partition))
-                .map(LogPartition::topic)
-                .distinct()
-                .toList();
+        List<String> topics = listTopics(partitions.stream().filter(partition -> !validPartitions.contains(partition)));
         if (!topics.isEmpty()) {
             storeLeaders(fetchMetadata(getAnyBroker(), topics));
         }
+    }
+
+    /** Loads the leaders of {@code topic}, and returns its partitions in order, or none if it does not exist. */
+    public List<LogPartition> loadPartitions(String topic) {
+        MetadataResponse response = fetchMetadata(getAnyBroker(), List.of(topic));
+        storeLeaders(response);
+        return IntStream.range(
+                        0, response.data().topics().find(topic).partitions().size())
+                .mapToObj(index -> new LogPartition(topic, index))
+                .toList();
+    }
+
+    /**
+     * Updates the leaders of the loaded {@code partitions} from half of the replicas of each, and returns false if too
+     * few answer. One of them took part in every write that a majority acknowledged before this call.
+     */
+    public boolean tryConfirmLeaders(List<LogPartition> partitions) {
+        Set<Integer> answeredIds = new HashSet<>();
+        Predicate<LogPartition> isUnconfirmed =
+                partition -> !getLeader(partition).isConfirmedBy(answeredIds);
+        for (Node broker : health.sortBrokers(brokers)) {
+            if (partitions.stream()
+                    .anyMatch(isUnconfirmed.and(
+                            partition -> getLeader(partition).replicaIds().contains(broker.id())))) {
+                try {
+                    storeLeaders(fetchMetadata(broker, listTopics(partitions.stream())));
+                    answeredIds.add(broker.id());
+                } catch (RetriableException _) {
+                    // The remaining replicas may suffice.
+                }
+            }
+        }
+        return partitions.stream().noneMatch(isUnconfirmed);
     }
 
     public MetadataResponse fetchMetadata(Node broker, List<String> topics) {
@@ -61,7 +106,7 @@ public final class MetadataCache {
     /** Returns a loaded leader, or throws a {@link RetriableException} if there is none. */
     public PartitionLeader getLeader(LogPartition partition) {
         PartitionLeader leader = leaders.get(partition);
-        if (leader == null) {
+        if (leader == null || !validPartitions.contains(partition)) {
             throw new MissingPartitionException(
                     "partition %d of topic \"%s\" does not exist".formatted(partition.index(), partition.topic()));
         }
@@ -71,6 +116,10 @@ public final class MetadataCache {
         return leader;
     }
 
+    private static List<String> listTopics(Stream<LogPartition> partitions) {
+        return partitions.map(LogPartition::topic).distinct().toList();
+    }
+
     private void storeLeaders(MetadataResponse response) {
         brokers = List.copyOf(response.brokers());
         for (var topic : response.data().topics()) {
@@ -78,11 +127,14 @@ public final class MetadataCache {
             if (error != Errors.NONE && error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
                 throw error.exception("topic \"%s\": %s".formatted(topic.name(), error.message()));
             }
-            for (var partition : topic.partitions()) {
-                Node broker = response.brokersById().getOrDefault(partition.leaderId(), Node.noNode());
-                leaders.put(
-                        new LogPartition(topic.name(), partition.partitionIndex()),
-                        new PartitionLeader(broker, partition.leaderEpoch(), topic.topicId()));
+            for (var reported : topic.partitions()) {
+                LogPartition partition = new LogPartition(topic.name(), reported.partitionIndex());
+                Node broker = response.brokersById().getOrDefault(reported.leaderId(), Node.noNode());
+                leaders.merge(
+                        partition,
+                        new PartitionLeader(broker, reported.leaderEpoch(), topic.topicId(), reported.replicaNodes()),
+                        (known, received) -> known.supersedes(received) ? known : received);
+                validPartitions.add(partition);
             }
         }
     }
