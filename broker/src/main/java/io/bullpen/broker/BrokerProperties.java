@@ -64,6 +64,11 @@ final class BrokerProperties {
         setProperty("broker.session.timeout.ms", 3000);
         setProperty("replica.lag.time.max.ms", 4000);
         setProperty("replica.fetch.backoff.ms", 100);
+        // A transaction marker that was sent to a silent broker is sent to its successor only after these timeouts.
+        setProperty("request.timeout.ms", 5000);
+        setProperty("replica.socket.timeout.ms", 5000);
+        setProperty("socket.connection.setup.timeout.ms", 3000);
+        setProperty("socket.connection.setup.timeout.max.ms", 3000);
         // A follower adds a new partition only after its current fetch returns.
         setProperty("replica.fetch.wait.max.ms", 200);
         setProperty("group.initial.rebalance.delay.ms", 0);
