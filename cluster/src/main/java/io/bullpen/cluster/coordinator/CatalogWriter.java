@@ -23,6 +23,7 @@ final class CatalogWriter {
     private final LogWriter writer;
     private final RecordChunk leaseRecord;
     private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastRenewal = lastCommit;
 
     CatalogWriter(Scope term, CatalogLog catalogLog, LogWriter writer, Namespace namespace) {
         this.term = term;
@@ -50,9 +51,11 @@ final class CatalogWriter {
                         term);
     }
 
-    /** Shows the standbys that this leader can still write. */
+    /** Shows the standbys that this leader can still write. Renewals do not queue, so slow ones starve nothing. */
     void renewLease() {
-        var _ = commitChunk(leaseRecord);
+        if (lastRenewal.isDone()) {
+            lastRenewal = commitChunk(leaseRecord);
+        }
     }
 
     CompletableFuture<Void> commitChunk(RecordChunk chunk) {

@@ -11,6 +11,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,7 +43,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         identity = new LeaderEntry(id, environment.transport().getAddress(), sqlAddress);
         this.environment = environment;
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
-        catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, _ -> {});
+        catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
     }
 
     public void start() {
@@ -96,6 +97,14 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         Leader current = leader;
         if (current != null) {
             current.onMessage(message);
+        }
+    }
+
+    /** An idle leader writes nothing, so only the catalog tells it about its successor. */
+    private void onCatalog(Catalog catalog) {
+        if (leader != null && !identity.equals(catalog.leader())) {
+            Objects.requireNonNull(term)
+                    .fail(new LogException(LogException.Reason.FENCED, "another coordinator leads", null));
         }
     }
 

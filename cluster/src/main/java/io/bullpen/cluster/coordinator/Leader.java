@@ -54,7 +54,7 @@ final class Leader {
 
     void start() {
         samples.start(term);
-        term.schedulePeriodically(LEASE_RENEWAL_MILLIS, writer::renewLease);
+        term.schedulePeriodically(LEASE_RENEWAL_MILLIS, this::renewLease);
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextOperation();
             status = membership.sampleStatus();
@@ -105,6 +105,16 @@ final class Leader {
         operations.addLast(operation);
         term.execute(this::startNextOperation);
         return operation.result();
+    }
+
+    /**
+     * A leader that has lost every worker may itself be cut off from them. It lets its lease expire, and leads on unless
+     * a standby takes over.
+     */
+    private void renewLease() {
+        if (!membership.hasLostAllWorkers()) {
+            writer.renewLease();
+        }
     }
 
     private void startNextOperation() {

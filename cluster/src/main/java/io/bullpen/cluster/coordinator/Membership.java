@@ -94,6 +94,11 @@ final class Membership {
                         && member.heartbeat.catalogVersion() < catalogVersion);
     }
 
+    /** Returns true if workers have sent heartbeats to this leader, and all of them have stopped. */
+    boolean hasLostAllWorkers() {
+        return !members.isEmpty() && streamMembers(ClusterStatus.State.FAILED).count() == members.size();
+    }
+
     /** Returns true if a new leader may simply not have heard from the worker of {@code slot} yet. */
     boolean isAwaited(Generation.TaskSlot slot) {
         return !members.containsKey(slot.workerId())
