@@ -73,7 +73,7 @@ final class SimulatedLogClient implements LogService {
     @Override
     public CompletableFuture<LogWriter> openWriter(String transactionalId) {
         return process.awaitRequestDelay(transactionalId)
-                .thenCompose(_ -> sendRequest(() -> new Writer(log.replaceProducer(transactionalId))));
+                .thenCompose(_ -> sendRequest(() -> new Writer(transactionalId)));
     }
 
     @Override
@@ -167,15 +167,18 @@ final class SimulatedLogClient implements LogService {
     }
 
     private final class Writer implements LogWriter {
+        private final String transactionalId;
         private final SimulatedLog.Producer producer;
 
-        Writer(SimulatedLog.Producer producer) {
-            this.producer = producer;
+        Writer(String transactionalId) {
+            this.transactionalId = transactionalId;
+            producer = log.replaceProducer(transactionalId);
         }
 
         @Override
         public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
-            return sendRequest(() -> appendChunks(chunks))
+            return process.awaitCommitDelay(transactionalId)
+                    .thenCompose(_ -> sendRequest(() -> appendChunks(chunks)))
                     .thenCompose(
                             offsets -> sendCommand(producer::commitTransaction).thenApply(_ -> offsets));
         }

@@ -15,6 +15,8 @@ public final class SimulatedProcess {
     private int pauseCount;
     private String delayedPrefix = "";
     private long delayedUntilMillis;
+    private String delayedWriterPrefix = "";
+    private long commitDelayMillis;
     private long disconnectedUntilMillis;
 
     public SimulatedProcess(Simulator simulator) {
@@ -56,10 +58,23 @@ public final class SimulatedProcess {
 
     /** Completes when a request for the topic or transactional ID {@code name} may leave. */
     CompletableFuture<Void> awaitRequestDelay(String name) {
+        return awaitDelay(name.startsWith(delayedPrefix) ? delayedUntilMillis - simulator.getElapsedMillis() : 0);
+    }
+
+    private CompletableFuture<Void> awaitDelay(long delayMillis) {
         CompletableFuture<Void> elapsed = new CompletableFuture<>();
-        long delayMillis = name.startsWith(delayedPrefix) ? delayedUntilMillis - simulator.getElapsedMillis() : 0;
         simulator.schedule(Math.max(0, delayMillis), () -> elapsed.complete(null));
         return elapsed;
+    }
+
+    /** Delays each later transaction whose transactional ID starts with {@code prefix}. */
+    public void delayCommits(String prefix, long delayMillis) {
+        delayedWriterPrefix = prefix;
+        commitDelayMillis = delayMillis;
+    }
+
+    CompletableFuture<Void> awaitCommitDelay(String transactionalId) {
+        return awaitDelay(transactionalId.startsWith(delayedWriterPrefix) ? commitDelayMillis : 0);
     }
 
     boolean reachesLog() {

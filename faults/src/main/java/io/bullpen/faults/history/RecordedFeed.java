@@ -49,7 +49,7 @@ public final class RecordedFeed implements LogAppender {
                 "compression.type",
                 "lz4",
                 "linger.ms",
-                20,
+                100,
                 "batch.size",
                 128 << 10,
                 "buffer.memory",
@@ -162,8 +162,15 @@ public final class RecordedFeed implements LogAppender {
 
     private KafkaProducer<byte[], byte[]> openTransactionalProducer() {
         if (transactionalProducer == null) {
-            transactionalProducer = clients.createProducer(
-                    Map.of("transactional.id", "feed", "max.block.ms", 10_000, "delivery.timeout.ms", 10_000));
+            transactionalProducer = clients.createProducer(Map.of(
+                    "transactional.id",
+                    "feed",
+                    "transaction.timeout.ms",
+                    10_000,
+                    "max.block.ms",
+                    10_000,
+                    "delivery.timeout.ms",
+                    10_000));
             transactionalProducer.initTransactions();
         }
         return transactionalProducer;

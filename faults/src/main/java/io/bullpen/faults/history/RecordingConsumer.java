@@ -19,7 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** A {@code read_committed} consumer that appends what it receives to a history. */
 public final class RecordingConsumer implements AutoCloseable {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final LogHistory history;

@@ -79,8 +79,7 @@ public final class StatementClient implements AutoCloseable {
             String dropped = queries.removeFirst().name();
             tryExecute(
                     "DROP QUERY " + dropped,
-                    history -> history.listVersions(dropped).stream()
-                            .allMatch(entry -> entry.endNanos() != QueryEntry.NO_END));
+                    history -> history.listVersions(dropped).stream().noneMatch(QueryEntry::isCurrent));
         } else if (choice < 5 && queries.size() < MAX_QUERY_COUNT) {
             OwnQuery query = new OwnQuery(name, QUERY_TEMPLATES.get(random.nextInt(QUERY_TEMPLATES.size())));
             if (defineQuery("CREATE", query, "")) {
@@ -88,8 +87,8 @@ public final class StatementClient implements AutoCloseable {
             }
         } else if (choice == 5 && !catchUpRequested) {
             // It is never dropped, because a query that is dropped while it catches up leaves incomplete output.
-            catchUpRequested = defineQuery(
-                    "CREATE", new OwnQuery(name, QUERY_TEMPLATES.getLast()), " WITH ('start' = 'earliest')");
+            catchUpRequested = true;
+            defineQuery("CREATE", new OwnQuery(name, QUERY_TEMPLATES.getLast()), " WITH ('start' = 'earliest')");
         } else {
             tryExecute("INSERT INTO probes VALUES ('%s')".formatted(name), hasValue);
         }
@@ -106,7 +105,9 @@ public final class StatementClient implements AutoCloseable {
     /** Returns false if the statement failed or its outcome is unknown. */
     private boolean tryExecute(String sql, Predicate<CatalogHistory> effect) {
         long startMillis = System.currentTimeMillis();
-        try (Connection connection = SqlConnections.openConnection(url)) {
+        // The timeout grows with the outage, so that a slow cluster is not taken for an unavailable one.
+        long timeoutSeconds = Math.clamp((startMillis - lastSuccessfulStartMillis) / 1000, 3, 60);
+        try (Connection connection = SqlConnections.openConnection(url + "?socketTimeout=" + timeoutSeconds)) {
             new ClusterClient(connection).executeStatements(List.of(sql));
             acknowledged.add(new Acknowledged(sql, System.currentTimeMillis(), effect));
             lastSuccessfulStartMillis = startMillis;

@@ -42,6 +42,7 @@ import org.apache.kafka.common.TopicPartition;
 /** Follows the source and all outputs, and waits for states of the cluster. A wait fails only if progress has ended. */
 final class ClusterObserver implements AutoCloseable {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(150);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
     private static final String OUTPUT_TOPICS = "bullpen\\.(errors|(results|late|rejected)\\..*)";
 
@@ -180,6 +181,7 @@ final class ClusterObserver implements AutoCloseable {
             } catch (SQLException | ExecutionException | CommandException failure) {
                 lastFailure.set(failure);
             }
+            Thread.sleep(values.isEmpty() ? RETRY_DELAY : Duration.ZERO);
             return !values.isEmpty();
         });
         if (values.isEmpty()) {
@@ -190,8 +192,8 @@ final class ClusterObserver implements AutoCloseable {
     }
 
     private void visitRows(String query, ClusterClient.RowVisitor visitor) throws SQLException {
-        try (Connection connection = SqlConnections.openConnection(
-                cluster.listSqlUrls(Duration.ofSeconds(10)).getFirst())) {
+        try (Connection connection =
+                SqlConnections.openConnection(cluster.listSqlUrls().getFirst() + "?socketTimeout=20")) {
             new ClusterClient(connection).visitRows(query, visitor);
         }
     }

@@ -67,6 +67,13 @@ record FaultInjector(
             case CUT_WORKER_FROM_WORKER -> cutLinks(worker, List.of(peer));
             case CUT_WORKER_FROM_BROKERS -> cutLinks(worker, cluster.listBrokers());
             case CUT_LEADER_FROM_WORKERS -> cutLinks(leader, workers);
+            case CUT_BROKER_FROM_BROKERS -> cutLinks(broker, cluster.listBrokers());
+            case CUT_BROKER_THEN_KILL_WORKER -> {
+                Repair reconnect = cutLinks(broker, cluster.listBrokers());
+                // The recovery must read its positions from the successor of a deposed partition leader.
+                Thread.sleep(random.nextInt(4000, 10_000));
+                yield reconnect.andThen(worker.kill());
+            }
             case ONE_WAY_WORKER_TO_WORKER -> dropPackets(worker, peer);
             case ONE_WAY_WORKER_TO_COORDINATORS ->
                 injectIntoAll(cluster.listCoordinators(), target -> dropPackets(worker, target));

@@ -17,34 +17,37 @@ final class FaultSchedule {
 
     private static final Duration HEALTHY_INTERVAL = Duration.ofSeconds(3);
 
+    private final FaultTestOptions options;
     private final FaultInjector injector;
     private final ClusterObserver observer;
     private final List<StatementClient> clients;
     private final List<Episode> episodes = new ArrayList<>();
 
-    FaultSchedule(FaultInjector injector, ClusterObserver observer, List<StatementClient> clients) {
+    FaultSchedule(
+            FaultTestOptions options, FaultInjector injector, ClusterObserver observer, List<StatementClient> clients) {
+        this.options = options;
         this.injector = injector;
         this.observer = observer;
         this.clients = clients;
     }
 
     /** Returns the episodes, of which the first is the start of the feed at {@code startMillis}. */
-    List<Episode> runFaults(FaultTestOptions options, long startMillis) throws IOException, InterruptedException {
+    List<Episode> runFaults(long startMillis) throws IOException, InterruptedException {
         awaitRecovery();
         episodes.add(new Episode("(start)", startMillis, startMillis, System.currentTimeMillis(), 1));
         long deadlineMillis = System.currentTimeMillis() + options.duration.toMillis();
-        Iterator<FaultKind> kinds = drawKinds(options);
+        Iterator<FaultKind> kinds = drawKinds();
         while (options.faultCount > 0
                 ? episodes.size() <= options.faultCount
                 : System.currentTimeMillis() < deadlineMillis) {
-            Thread.sleep(HEALTHY_INTERVAL);
+            Thread.sleep(options.ignoreLatency ? Duration.ZERO : HEALTHY_INTERVAL);
             runEpisode(kinds.next());
         }
         Thread.sleep(HEALTHY_INTERVAL);
         return episodes;
     }
 
-    private Iterator<FaultKind> drawKinds(FaultTestOptions options) {
+    private Iterator<FaultKind> drawKinds() {
         List<FaultKind> kinds = new ArrayList<>(options.kinds);
         if (kinds.isEmpty()) {
             Collections.addAll(kinds, FaultKind.values());
@@ -73,8 +76,7 @@ final class FaultSchedule {
             awaitStatement();
         }
         if (kind.allowsOutput()) {
-            observer.awaitOutput();
-            observer.awaitCatchUp();
+            awaitOutput();
         }
         injector.log().accept("  repairing");
         long repairMillis = System.currentTimeMillis();
@@ -94,9 +96,15 @@ final class FaultSchedule {
         observer.awaitHealthyBrokers();
         awaitStatement();
         ClusterObserver.Assignment assignment = observer.awaitAssignment();
-        observer.awaitOutput();
-        observer.awaitCatchUp();
+        awaitOutput();
         return assignment;
+    }
+
+    private void awaitOutput() throws IOException, InterruptedException {
+        observer.awaitOutput();
+        if (!options.ignoreLatency) {
+            observer.awaitCatchUp();
+        }
     }
 
     private void awaitStatement() throws IOException, InterruptedException {

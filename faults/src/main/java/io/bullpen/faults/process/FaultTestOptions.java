@@ -57,7 +57,9 @@ final class FaultTestOptions {
     @Option(names = "--directory", paramLabel = "DIRECTORY", description = "A new directory for logs and data.")
     Path directory = Path.of(".build", "fault-test-" + ProcessHandle.current().pid());
 
-    @Option(names = "--ignore-latency", description = "Report the latency between faults, but do not fail on it.")
+    @Option(
+            names = "--ignore-latency",
+            description = "For slow machines: do not check latency, or wait for it to recover between faults.")
     boolean ignoreLatency;
 
     /** Set by the script after it has entered new network and mount namespaces. */

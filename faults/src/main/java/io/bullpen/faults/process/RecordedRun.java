@@ -30,6 +30,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,6 @@ import java.util.concurrent.CompletableFuture;
 /** Runs the workload on a started cluster while faults occur, and records the history. */
 final class RecordedRun {
     private static final double LATE_SHARE = 0.002;
-    private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(3);
 
     /** Exceeds the longest window of the workloads, so that every trade reaches every result. */
     private static final Duration FINAL_WATERMARK_LEAD = Duration.ofMinutes(10);
@@ -68,7 +68,7 @@ final class RecordedRun {
     }
 
     static void printProgress(String message) {
-        System.out.println(Instant.now().truncatedTo(java.time.temporal.ChronoUnit.MILLIS) + " " + message);
+        System.out.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message);
     }
 
     RunHistory recordHistory(Path historyDirectory) throws IOException, InterruptedException, SQLException {
@@ -131,11 +131,11 @@ final class RecordedRun {
     private List<Episode> runUnderLoad(RecordedFeed feed, ClusterObserver observer, long startMillis)
             throws IOException, InterruptedException {
         Generator generator = Generator.start(buildFeedOptions(), () -> CompletableFuture.completedFuture(feed));
-        for (String url : cluster.listSqlUrls(STATEMENT_TIMEOUT)) {
+        for (String url : cluster.listSqlUrls()) {
             clients.add(new StatementClient(url, "client" + clients.size(), symbols, random.split()));
         }
         FaultInjector injector = new FaultInjector(cluster, sandbox, feed, random, RecordedRun::printProgress);
-        List<Episode> episodes = new FaultSchedule(injector, observer, clients).runFaults(options, startMillis);
+        List<Episode> episodes = new FaultSchedule(options, injector, observer, clients).runFaults(startMillis);
         clients.forEach(StatementClient::close);
         generator.close();
         generator.getCompletion().join();
@@ -161,7 +161,6 @@ final class RecordedRun {
     }
 
     private Connection openConnection() {
-        return SqlConnections.openConnection(
-                cluster.listSqlUrls(Duration.ofMinutes(10)).getFirst());
+        return SqlConnections.openConnection(cluster.listSqlUrls().getFirst());
     }
 }

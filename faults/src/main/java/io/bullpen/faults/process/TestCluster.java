@@ -3,7 +3,6 @@ package io.bullpen.faults.process;
 import io.bullpen.cli.node.HealthReport;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -61,10 +60,9 @@ final class TestCluster implements Closeable {
         return bootstrapServers.toString();
     }
 
-    List<String> listSqlUrls(Duration timeout) {
+    List<String> listSqlUrls() {
         return coordinators.stream()
-                .map(coordinator -> "postgresql://bullpen@%s/bullpen?connectTimeout=%d&socketTimeout=%<d"
-                        .formatted(coordinator.sqlAddress(), timeout.toSeconds()))
+                .map(coordinator -> "postgresql://bullpen@%s/bullpen".formatted(coordinator.sqlAddress()))
                 .toList();
     }
 

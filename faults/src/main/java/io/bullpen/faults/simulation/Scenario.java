@@ -26,6 +26,7 @@ public final class Scenario {
     private final SimulatedCluster cluster;
     private final SimulatedFeed feed;
     private final SimulatedClient client;
+    private final boolean beginsWithStall;
 
     /** What a successful run did. Equal seeds give equal summaries. */
     public record Summary(long faultCount, long generationCount, long planChangeCount, long rowCount, long eventCount) {
@@ -42,14 +43,15 @@ public final class Scenario {
     private Scenario(long seed, Path spillDirectory) {
         simulator = new Simulator(seed);
         random = simulator.getRandom();
+        beginsWithStall = random.nextInt(8) == 0;
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
                 random.nextInt(200, 4000),
-                1 << random.nextInt(1, 9),
-                1 << random.nextInt(8, 16),
+                1 << random.nextInt(1, beginsWithStall ? 4 : 9),
+                1 << random.nextInt(8, beginsWithStall ? 11 : 16),
                 random.nextInt(8) == 0 ? 256 : 1 << 20,
                 Long.MAX_VALUE,
-                1 << random.nextInt(8, 14),
+                1 << random.nextInt(8, beginsWithStall ? 10 : 14),
                 random.nextInt(1, 5),
                 random.nextInt(2, 6),
                 spillDirectory);
@@ -77,6 +79,9 @@ public final class Scenario {
         feed.scheduleRecords(random.nextInt(40), 1000);
         simulator.runFor(2000);
         client.createSchema();
+        if (beginsWithStall) {
+            new LongStall(simulator, cluster, feed).runStall();
+        }
 
         feed.scheduleRecords(300, DURATION_MILLIS);
         int faultCount = random.nextInt(12);
@@ -111,7 +116,7 @@ public final class Scenario {
         SimulatedProcess process = cluster.getProcess(node);
         SimulatedLog log = cluster.getLog();
         int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
-        switch (random.nextInt(13)) {
+        switch (random.nextInt(15)) {
             case 0, 1 -> process.kill();
             case 2 -> cluster.stopNode(node);
             case 3 -> nodes.forEach(name -> cluster.getProcess(name).kill());
@@ -133,6 +138,17 @@ public final class Scenario {
             case 9 -> log.setMaxMarkerDelayMillis(3000);
             case 10 -> feed.pausePartition(durationMillis);
             case 11 -> feed.addPartition();
+            case 12 -> {
+                // State becomes durable while the output below its cut is not.
+                process.delayCommits("bullpen.output", durationMillis);
+                simulator.schedule(durationMillis, process::kill);
+            }
+            case 13 -> {
+                // The source is slow after a failure, so statements arrive during the replay.
+                nodes.forEach(name -> cluster.getProcess(name).delayRequests(SimulatedFeed.TOPIC, durationMillis));
+                process.kill();
+                simulator.schedule(random.nextInt(durationMillis), client::issueStatement);
+            }
             default -> cluster.startWorker("worker-added-" + nodes.size(), 1);
         }
         simulator.schedule(durationMillis, () -> {

@@ -20,6 +20,7 @@ final class SimulatedFeed {
     private final SimulatedLog log;
     private final RandomGenerator random;
     private final int timeResolutionMillis;
+    private final int recordsPerOutlier;
     private final List<Long> pausedUntilMillis = new ArrayList<>();
 
     SimulatedFeed(Simulator simulator, SimulatedLog log) {
@@ -27,6 +28,7 @@ final class SimulatedFeed {
         this.log = log;
         random = simulator.getRandom();
         timeResolutionMillis = random.nextBoolean() ? 1 : 500;
+        recordsPerOutlier = random.nextBoolean() ? 20 : 3;
         for (int count = random.nextInt(1, 6); count > 0; count--) {
             addPartition();
         }
@@ -53,7 +55,7 @@ final class SimulatedFeed {
             return;
         }
         long timeMillis = simulator.getEpochMillis()
-                - (random.nextInt(20) == 0 ? random.nextInt(-1000, 3000) : random.nextInt(300));
+                - (random.nextInt(recordsPerOutlier) == 0 ? random.nextInt(-1000, 3000) : random.nextInt(300));
         Instant time = Instant.ofEpochMilli(timeMillis - timeMillis % timeResolutionMillis);
         int key = random.nextBoolean() ? 0 : random.nextInt(KEY_COUNT);
         String amount = random.nextInt(10) == 0 ? "null" : Integer.toString(random.nextInt(10));

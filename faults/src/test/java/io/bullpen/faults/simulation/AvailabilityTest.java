@@ -1,0 +1,111 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.simulation.Simulator;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks that the cluster makes progress while a fault lasts. The random scenario checks that only afterwards. */
+class AvailabilityTest {
+    private static final int FEED_MILLIS = 300_000;
+    private static final List<String> COORDINATORS = List.of("coordinator-1", "coordinator-2");
+    private static final List<String> WORKERS = List.of("worker-1", "worker-2", "worker-3");
+
+    private final Simulator simulator = new Simulator(1);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(simulator, TaskSettings.forHeap(1 << 28, Path.of("unused")));
+
+    /** The first coordinator starts alone, so it leads. */
+    @BeforeEach
+    void startCluster() {
+        SimulatedFeed feed = new SimulatedFeed(simulator, cluster.getLog());
+        WORKERS.forEach(name -> cluster.startWorker(name, 1));
+        for (String name : COORDINATORS) {
+            cluster.startCoordinator(name);
+            simulator.runFor(2000);
+        }
+        new SimulatedClient(simulator, cluster).createSchema();
+        simulator.awaitResult(cluster.executeStatement("CREATE QUERY amounts AS SELECT amount FROM events"));
+        feed.scheduleRecords(FEED_MILLIS / 50, FEED_MILLIS);
+        simulator.runFor(10_000);
+    }
+
+    @Test
+    void continuesOutputWithoutCoordinators() {
+        COORDINATORS.forEach(name -> cluster.getProcess(name).kill());
+        simulator.runFor(60_000);
+
+        assertThat(countRowsDuring(5000)).isPositive();
+    }
+
+    @Test
+    void replacesLeaderThatReachesNoWorker() {
+        WORKERS.forEach(name -> cluster.getNetwork().cutLink(name, COORDINATORS.getFirst(), FEED_MILLIS));
+        simulator.runFor(20_000);
+
+        assertThat(countRowsDuring(5000)).isPositive();
+        assertThat(cluster.findLeader().orElseThrow().getStatus().workers())
+                .allMatch(worker -> worker.state() == ClusterStatus.State.ACTIVE);
+    }
+
+    @Test
+    void answersStatementsWhileCommitsTakeLongerThanLeaseRenewals() {
+        cluster.getProcess(COORDINATORS.getFirst()).delayCommits("", 2000);
+        simulator.runFor(60_000);
+
+        CompletableFuture<?> statement = cluster.executeStatement("CREATE TABLE other (id INT PRIMARY KEY)");
+        simulator.runFor(15_000);
+
+        assertThat(statement).isCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1200, 300", "2600, 1400", "5000, 5000"})
+    void boundsRestartsByRepeatedlyPausedWorker(int pauseMillis, int runMillis) {
+        int firstGeneration = getGeneration();
+        for (int elapsedMillis = 0; elapsedMillis < 250_000; elapsedMillis += pauseMillis + runMillis) {
+            simulator.schedule(
+                    elapsedMillis, () -> cluster.getProcess(WORKERS.getFirst()).pause(pauseMillis));
+        }
+        simulator.runFor(230_000);
+
+        assertThat(countRowsDuring(10_000)).isPositive();
+        assertThat(getGeneration() - firstGeneration).isLessThanOrEqualTo(16);
+    }
+
+    private int getGeneration() {
+        return cluster.findLeader()
+                .orElseThrow()
+                .getCatalog()
+                .dataflows()
+                .sequencedValues()
+                .getFirst()
+                .proposeGeneration()
+                .number();
+    }
+
+    private int countRowsDuring(int durationMillis) {
+        LogPartition partition = new LogPartition(Namespace.DEFAULT.getResultTopic("amounts"), 0);
+        long startOffset =
+                cluster.getLog().listOffsets(partition.topic()).getFirst().end();
+        simulator.runFor(durationMillis);
+        RecordCursor records =
+                cluster.getLog().readCommitted(partition, startOffset).records();
+        int rowCount = 0;
+        while (records.advance()) {
+            rowCount++;
+        }
+        return rowCount;
+    }
+}
