@@ -52,7 +52,7 @@ public record QueryProgress(QueryEntry entry, DataflowProgress progress) {
         long totalCount = readCount
                 + partitions.stream().mapToLong(DataflowProgress::computeLag).sum();
         return "has read %d of %d records (%d%%)"
-                .formatted(readCount, totalCount, totalCount == 0 ? 100 : 100 * readCount / totalCount);
+                .formatted(readCount, totalCount, 100 * readCount / Math.max(1, totalCount));
     }
 
     private Stream<String> describeDroppedRows() {
