@@ -35,9 +35,9 @@ public final class RowSampler {
     private long remainingGap = 1;
     private long meanGap = 1;
 
-    public RowSampler(StreamTable table, int taskIndex, int taskCount) {
+    public RowSampler(StreamTable table, int taskIndex, int taskCount, int readerCount) {
         this.table = table;
-        targetCount = Math.max(MIN_ROWS_PER_TASK, SampleInterval.MAX_RETAINED_ROWS / taskCount);
+        targetCount = Math.max(MIN_ROWS_PER_TASK * taskCount, SampleInterval.MAX_RETAINED_ROWS) / readerCount;
         random = new SplittableRandom(taskIndex);
         distinctStrings = new DistinctStringCounter(table);
     }

@@ -77,7 +77,7 @@ class SampleWindowTest {
         private long startNanos;
 
         Reader(int partition) {
-            sampler = new RowSampler(TestStream.TABLE, partition, 2);
+            sampler = new RowSampler(TestStream.TABLE, partition, 2, 2);
             sequence = Position.toSequence(partition, 0);
             Arrays.stream(columns).forEach(column -> column.reset(1));
             columns[1].setObject(0, null);

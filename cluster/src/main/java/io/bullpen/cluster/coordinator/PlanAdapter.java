@@ -91,7 +91,7 @@ public final class PlanAdapter {
 
     private Set<List<String>> listRoutings(Catalog catalog, int dataflowId) {
         return catalog.listQueries(dataflowId).stream()
-                .filter(entry -> entry.endNanos() == QueryEntry.NO_END)
+                .filter(QueryEntry::isCurrent)
                 .map(entry -> routingColumnsByQueryId.computeIfAbsent(
                         entry.query().id(), _ -> KeySplitChooser.listRoutingColumns(entry.query())))
                 .collect(Collectors.toCollection(HashSet::new));

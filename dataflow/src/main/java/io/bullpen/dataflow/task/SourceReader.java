@@ -46,7 +46,11 @@ final class SourceReader {
         sideOutputs = new SideOutputs(context, stream, sink);
         buffer = new RowBuffer(stream.table(), context.getSettings());
         context.scope().addCloseAction(buffer::close);
-        sampler = new RowSampler(stream.table(), context.id().index(), context.getTaskCount());
+        sampler = new RowSampler(
+                stream.table(),
+                context.id().index(),
+                context.getTaskCount(),
+                Math.min(context.getTaskCount(), stream.partitionCount()));
         context.scope()
                 .schedulePeriodically(
                         SampleReport.INTERVAL_MILLIS,

@@ -77,6 +77,17 @@ class HotKeyTest {
         assertThat(report.rowCount()).isGreaterThan(18L * RECORDS_PER_SECOND);
     }
 
+    @Test
+    void samplesEnoughRowsWithFewerReadersThanTasks() {
+        cluster.startWorker("worker-3", 16);
+
+        runFeed("first", 8);
+        runFeed("second", 4);
+
+        assertThat(readComputedRowCounts()).hasSize(24);
+        assertThat(listSplitKeys()).containsExactly("second");
+    }
+
     private void runFeed(String hotKey, int durationSeconds) {
         RandomGenerator random = simulator.getRandom();
         for (int index = 0; index < durationSeconds * RECORDS_PER_SECOND; index++) {
