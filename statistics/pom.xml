@@ -23,5 +23,10 @@
       <artifactId>datasketches-java</artifactId>
       <version>9.0.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-sql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

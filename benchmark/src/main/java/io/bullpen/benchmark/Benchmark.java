@@ -13,6 +13,8 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -42,7 +44,11 @@ public record Benchmark(
                     Namespace.DEFAULT,
                     settings.chooseVerification(run.getSentRecordCount()).withQueries(run.getRetainedQueryNames()));
             progress.accept(verification.formatText());
-            return buildReport(describeConditions(settings), verification, measurements);
+            Map<String, Object> runConditions = describeConditions(settings);
+            Set<String> strategies = new TreeSet<>();
+            cluster.visitRows("SHOW QUERIES", row -> strategies.add(row.getString("strategy")));
+            runConditions.put("strategies", String.join(" ", strategies));
+            return buildReport(runConditions, verification, measurements);
         }
     }
 

@@ -71,6 +71,15 @@ public final class ExchangeOperator implements Operator, StageChannel {
         receiver.receiveMessages(messages);
     }
 
+    /** Returns the size of the receiver's columns, which grow to hold the largest step. */
+    @Override
+    public long getRetainedBytes() {
+        return columns.values().stream()
+                        .mapToLong(column -> column.getStepRows().getWords().length)
+                        .sum()
+                * Long.BYTES;
+    }
+
     private ExchangeReceiver.ReceivedColumn addColumn(Expression expression) {
         return columns.computeIfAbsent(expression, _ -> {
             sender.addColumn(expression.type(), input.bind(expression));

@@ -1,12 +1,15 @@
 package io.bullpen.pgwire;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.coordinator.StatisticsStore;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
@@ -47,6 +50,7 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     final AtomicReference<Thread> cursorThread = new AtomicReference<>();
 
     private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.EMPTY);
+    private final StatisticsStore statistics = new StatisticsStore();
     private final Simulator simulator = new Simulator(1);
     private final SqlEngine engine = new SqlEngine(
             this,
@@ -111,6 +115,16 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     @Override
     public Catalog getCatalog() {
         return catalog.get();
+    }
+
+    @Override
+    public StatisticsStore getStatistics() {
+        return statistics;
+    }
+
+    @Override
+    public CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

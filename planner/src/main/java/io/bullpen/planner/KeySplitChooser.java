@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeySplitChooser(int taskCount, int sampledRowCount) {
     /** Splitting adds stages and a second pass over the split rows, which a smaller imbalance does not repay. */
-    private static final double MIN_LOAD_TO_SPLIT = 1.4;
+    public static final double MIN_LOAD_TO_SPLIT = 1.4;
 
     private static final double MIN_LOAD_TO_STAY_SPLIT = 1.3;
     private static final double MIN_GAIN_TO_REPLACE = 1.2;

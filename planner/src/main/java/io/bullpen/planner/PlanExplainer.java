@@ -6,25 +6,40 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.planner.cost.RowEstimate;
+import io.bullpen.planner.cost.RowEstimator;
+import io.bullpen.planner.cost.StreamStatistics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /** Describes the path of one query through a shared plan, from its output down to the scan. */
 final class PlanExplainer {
     private final StandingQuery query;
+    private final StrategyChooser chooser;
+    private final RowEstimator estimator;
+    private final StreamStatistics statistics;
     private final OperatorFormatter formatter;
     private final Map<String, Integer> queryCountsByNodeId = new HashMap<>();
 
     /** The query's nodes, from its output to the scan. */
     private final List<PhysicalNode> path = new ArrayList<>();
 
-    PlanExplainer(PhysicalPlan plan, StandingQuery query) {
+    PlanExplainer(StandingQuery query, PlanningContext context) {
         this.query = query;
+        PhysicalPlan plan = context.addQuery(query).buildPlan();
+        chooser = new StrategyChooser(query.plan(), context);
+        statistics = context.statistics();
+        estimator = new RowEstimator(plan, statistics);
         formatter = new OperatorFormatter(query);
         for (PhysicalNode node : plan.nodes().reversed()) {
             if (node.operator() instanceof PhysicalOperator.Output output) {
@@ -41,20 +56,55 @@ final class PlanExplainer {
         }
     }
 
-    String formatPlan() {
+    String formatPlan(Map<String, String> actualsByNodeId) {
         Deque<String> headings = new ArrayDeque<>();
         path.reversed().forEach(node -> headings.push(formatter.formatOperator(node.operator())));
         StringBuilder text = new StringBuilder()
                 .append("Strategy: " + Planner.formatStrategy(query.strategy()) + " (" + describeStrategy() + ")\n")
+                .append(formatCosts())
                 .append("Result partitions: " + query.partitionCount() + "\n");
         for (int index = 0; index < path.size(); index++) {
             int queryCount = countQueries(path.get(index));
             String indent = "  ".repeat(index);
             text.append(
                     indent + headings.pop() + (queryCount > 1 ? " (shared by " + queryCount + " queries)\n" : "\n"));
-            findNote(index).ifPresent(note -> text.append(indent + "  | " + note + "\n"));
+            Stream.of(
+                            findNote(index),
+                            findEstimate(index),
+                            Optional.ofNullable(
+                                    actualsByNodeId.get(path.get(index).id())))
+                    .flatMap(Optional::stream)
+                    .forEach(note -> text.append(indent + "  | " + note + "\n"));
         }
         return text.toString();
+    }
+
+    private String formatCosts() {
+        SortedMap<Strategy, Double> costs = chooser.estimateCosts();
+        StringBuilder text = new StringBuilder(String.format(
+                Locale.ROOT,
+                "Cost: adds %.2f ns per event to the busiest of %d tasks at %.0f events/s (%s)\n",
+                costs.get(query.strategy()),
+                statistics.taskCount(),
+                chooser.getStatistics().eventsPerSecond(),
+                statistics.sampledRowCount() == 0 ? "no statistics" : statistics.sampledRowCount() + " sampled rows"));
+        for (Strategy strategy : EnumSet.complementOf(EnumSet.of(query.strategy()))) {
+            String reason = chooser.findObstacle(strategy)
+                    .orElseGet(() -> String.format(Locale.ROOT, "would add %.2f ns", costs.get(strategy)));
+            text.append("Rejected: " + Planner.formatStrategy(strategy) + " (" + reason + ")\n");
+        }
+        return text.toString();
+    }
+
+    private Optional<String> findEstimate(int index) {
+        RowEstimate rows = estimator.getOutput(path.get(index));
+        return statistics.sampledRowCount() == 0
+                ? Optional.empty()
+                : Optional.of(String.format(
+                        Locale.ROOT,
+                        "estimate: rows_per_event=%.3g skew=%.2f",
+                        rows.rowsPerEvent(),
+                        rows.busiestShare() * statistics.taskCount()));
     }
 
     private String describeStrategy() {

@@ -2,25 +2,30 @@ package io.bullpen.planner;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.cost.RowEstimator;
+import io.bullpen.planner.cost.StreamStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of the planner. Each is a pure function of its arguments. */
 public final class Planner {
     private static final String AUTO = "auto";
-    private static final double HIGH_VOLUME_ROWS_PER_EVENT = 0.4;
-    private static final int HIGH_VOLUME_PARTITION_COUNT = 16;
+    /** Every partition adds to each commit, so a topic gets no more than can each receive this many rows. */
+    private static final double ROWS_PER_PARTITION_SECOND = 120_000;
+
+    private static final int MAX_PARTITION_COUNT = 64;
 
     private Planner() {}
 
@@ -38,13 +43,12 @@ public final class Planner {
      * Returns the strategy to record for a new query.
      *
      * @param forced null to let the planner choose
-     * @param running the queries on the same stream
      * @throws QueryException if {@code forced} cannot apply, or if the query exceeds a limit of the planner
      */
-    public static Strategy chooseStrategy(LogicalPlan plan, @Nullable Strategy forced, List<StandingQuery> running) {
-        StrategyChooser chooser = new StrategyChooser(plan);
+    public static Strategy chooseStrategy(LogicalPlan plan, @Nullable Strategy forced, PlanningContext context) {
+        StrategyChooser chooser = new StrategyChooser(plan, context);
         if (forced == null) {
-            return chooser.chooseCheapest(running);
+            return chooser.chooseCheapest();
         }
         Optional<String> obstacle = chooser.findObstacle(forced);
         if (obstacle.isPresent()) {
@@ -52,32 +56,48 @@ public final class Planner {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "'partitioning' = '%s' cannot apply: %s; use 'auto' or '%s'"
                             .formatted(
-                                    formatStrategy(forced),
-                                    obstacle.get(),
-                                    formatStrategy(chooser.chooseCheapest(running))));
+                                    formatStrategy(forced), obstacle.get(), formatStrategy(chooser.chooseCheapest())));
         }
         return forced;
     }
 
-    /** Returns the default partition count of the result topic. A query without a result key can use only one. */
-    public static int choosePartitionCount(LogicalPlan plan) {
-        boolean keyed = false;
-        for (LogicalNode node : plan.listNodes()) {
-            if (node instanceof LogicalNode.Over over) {
-                keyed = !over.keys().isEmpty();
-            }
-        }
-        return keyed && OutputEstimator.estimateRowsPerEvent(plan) >= HIGH_VOLUME_ROWS_PER_EVENT
-                ? HIGH_VOLUME_PARTITION_COUNT
-                : 1;
+    /** Returns the strategy for a new query beside {@code running}, on a stream without statistics. */
+    public static Strategy chooseStrategy(LogicalPlan plan, @Nullable Strategy forced, List<StandingQuery> running) {
+        return chooseStrategy(
+                plan,
+                forced,
+                new PlanningContext(plan.findStream(), running, PlanChoices.NONE, StreamStatistics.ASSUMED));
     }
 
-    /** Returns the lines of {@code EXPLAIN} for {@code query} beside {@code running}, which may include it. */
-    public static String explainQuery(StandingQuery query, List<StandingQuery> running, PlanChoices choices) {
-        List<StandingQuery> queries = Stream.concat(
-                        running.stream().filter(other -> other.id() != query.id()), Stream.of(query))
-                .toList();
-        return new PlanExplainer(buildPlan(query.plan().findStream(), queries, choices), query).formatPlan();
+    /** Returns the default partition count on a stream without statistics. */
+    public static int choosePartitionCount(LogicalPlan plan) {
+        return choosePartitionCount(plan, StreamStatistics.ASSUMED);
+    }
+
+    /** Returns the default partition count of the result topic. A query without a result key can use only one. */
+    public static int choosePartitionCount(LogicalPlan plan, StreamStatistics statistics) {
+        // Every strategy has the same output, and SINGLE always applies.
+        PhysicalPlan physical =
+                buildPlan(plan.findStream(), List.of(StrategyChooser.createCandidate(plan, Strategy.SINGLE)));
+        PhysicalNode output = physical.nodes().getLast();
+        if (((PhysicalOperator.Output) output.operator()).keys().isEmpty()) {
+            return 1;
+        }
+        StreamStatistics peak = statistics.toPeakRate();
+        double rowsPerSecond =
+                new RowEstimator(physical, peak).getOutput(output).rowsPerEvent() * peak.eventsPerSecond();
+        return Integer.highestOneBit(
+                Math.clamp((long) (rowsPerSecond / ROWS_PER_PARTITION_SECOND), 1, MAX_PARTITION_COUNT));
+    }
+
+    /** Returns the lines of {@code EXPLAIN} for {@code query}, which may be among the running ones.
+     *
+     * @param actualsByNodeId the measurements to print with each operator
+     */
+    public static String explainQuery(
+            StandingQuery query, PlanningContext context, Map<String, String> actualsByNodeId) {
+        return new PlanExplainer(context.choices().applyTo(query), context.removeQuery(query.id()))
+                .formatPlan(actualsByNodeId);
     }
 
     /** Parses a value of the {@code 'partitioning'} option. Returns null for {@code auto}. */

@@ -4,17 +4,36 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
-import java.util.List;
+import io.bullpen.planner.cost.StreamStatistics;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Chooses how the source rows of a query reach its first keyed operator. Later operators follow from properties. */
 final class StrategyChooser {
-    private final StreamProperties source;
-    private final Segment segment;
+    /** TIME and SINGLE give up sharing with later queries for good, so their cost must be lower by this factor. */
+    private static final double UNSHARED_STATE_PENALTY = 1.2;
 
-    StrategyChooser(LogicalPlan plan) {
-        source = StreamProperties.ofSource(plan.findStream());
-        segment = findFirstSegment(plan);
+    /** Removes rounding errors, so that equal plans tie and the first strategy wins. */
+    private static final double COST_RESOLUTION_NANOS = 1e-6;
+
+    private final LogicalPlan plan;
+    private final Segment segment;
+    private final PlanningContext context;
+
+    StrategyChooser(LogicalPlan plan, PlanningContext context) {
+        this.plan = plan;
+        segment = QueryNormalizer.normalizeQuery(createCandidate(plan, Strategy.KEY))
+                .getFirst();
+        // Only a window can change its strategy when the rate changes.
+        this.context = segment instanceof Segment.Aggregate ? context : context.toPeakRate();
+    }
+
+    /** Returns a query that is planned after all recorded ones. */
+    static StandingQuery createCandidate(LogicalPlan plan, Strategy strategy) {
+        return new StandingQuery(Integer.MAX_VALUE, "", plan, Long.MIN_VALUE, strategy, DataFormat.JSON, 1);
     }
 
     /** Returns why {@code strategy} cannot apply, if it cannot. */
@@ -39,31 +58,35 @@ final class StrategyChooser {
         return Optional.ofNullable(obstacle);
     }
 
-    /** Returns the applicable strategy that adds the least to the plan of {@code running}, judged by shape. */
-    Strategy chooseCheapest(List<StandingQuery> running) {
-        List<Strategy> preferences = isGroupingFree(running)
-                ? List.of(Strategy.KEY, Strategy.TWO_PHASE)
-                : List.of(Strategy.TWO_PHASE, Strategy.KEY);
-        return preferences.stream()
-                .filter(strategy -> findObstacle(strategy).isEmpty())
-                .findFirst()
-                .orElse(Strategy.SINGLE);
+    StreamStatistics getStatistics() {
+        return context.statistics();
     }
 
-    private boolean isGroupingFree(List<StandingQuery> running) {
-        Segment.Input input = segment.input();
-        return source.findGrouping(input.keys()).isPresent()
-                || (input.pipeline().canEvaluateOnInput(input.keys())
-                        && running.stream()
-                                .filter(query -> query.strategy() == Strategy.KEY)
-                                .anyMatch(query -> findFirstSegment(query.plan())
-                                        .input()
-                                        .placement()
-                                        .equals(input.placement())));
+    Strategy chooseCheapest() {
+        // An assumed selectivity or key count is no reason to give up routing by key.
+        boolean requiresKeyedState = getStatistics().sampledRowCount() == 0
+                && findObstacle(Strategy.KEY).isEmpty();
+        return Collections.min(estimateCosts().entrySet(), Comparator.comparingDouble(cost -> switch (cost.getKey()) {
+                    case KEY, TWO_PHASE -> cost.getValue();
+                    case TIME, SINGLE ->
+                        requiresKeyedState ? Double.POSITIVE_INFINITY : cost.getValue() * UNSHARED_STATE_PENALTY;
+                }))
+                .getKey();
     }
 
-    private static Segment findFirstSegment(LogicalPlan plan) {
-        StandingQuery query = new StandingQuery(0, "", plan, Long.MIN_VALUE, Strategy.KEY, DataFormat.JSON, 1);
-        return QueryNormalizer.normalizeQuery(query).getFirst();
+    /** Returns, for each applicable strategy, the nanoseconds per event that it adds to the busiest task. */
+    SortedMap<Strategy, Double> estimateCosts() {
+        PlanningContext reduced =
+                context.withRunning(RepresentativeQueries.selectRelated(context.running(), segment.input()));
+        double baseNanos = reduced.estimateNanosPerEvent();
+        SortedMap<Strategy, Double> costs = new TreeMap<>();
+        for (Strategy strategy : Strategy.values()) {
+            if (findObstacle(strategy).isEmpty()) {
+                double addedNanos =
+                        reduced.addQuery(createCandidate(plan, strategy)).estimateNanosPerEvent() - baseNanos;
+                costs.put(strategy, (double) Math.round(addedNanos / COST_RESOLUTION_NANOS) * COST_RESOLUTION_NANOS);
+            }
+        }
+        return costs;
     }
 }

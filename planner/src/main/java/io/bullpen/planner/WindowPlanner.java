@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,16 +127,24 @@ final class WindowPlanner {
 
     /**
      * Returns {@code source} or one of its existing exchanges: preferably one after which the partial aggregates need
-     * not move, and otherwise one after which the first operator of {@code pipeline} already runs.
+     * not move, then one that routes by some of the keys, so that a group has one partial aggregate, and otherwise one after which the first operator of {@code pipeline} already runs.
      */
     private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Routing placement) {
         List<PhysicalOperator> operators = pipeline.listOperators();
         Stream<PlanNode> placed = source.getExchanges().stream()
                 .filter(exchange -> !placement.keys().isEmpty()
                         && placement.equals(exchange.getProvided().routing()));
+        Stream<PlanNode> grouped = source.getExchanges().stream()
+                .filter(exchange -> exchange.getProvided()
+                        .findGrouping(placement.keys())
+                        .filter(Routing.ByHash.class::isInstance)
+                        .isPresent());
         Stream<PlanNode> filtered = source.getExchanges().stream()
                 .filter(exchange -> !operators.isEmpty() && exchange.hasChild(operators.getFirst()));
-        return Stream.concat(placed, filtered).findFirst().orElse(source);
+        return Stream.of(placed, grouped, filtered)
+                .flatMap(Function.identity())
+                .findFirst()
+                .orElse(source);
     }
 
     private static RowPipeline.Split splitPipeline(Segment.Aggregate segment, GroupKeys paneKeys) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.cost.StreamStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,9 +32,13 @@ class ExplainTest {
         List<StandingQuery> queries = catalog.createQueries(
                 Files.readString(DIRECTORY.resolve(name + ".sql")),
                 name.equals("started") ? 1_500_000_000 : Long.MIN_VALUE);
+        PlanningContext context = new PlanningContext(
+                queries.getFirst().plan().findStream(),
+                queries,
+                name.equals("split") ? SPLIT_SYMBOLS : PlanChoices.NONE,
+                StreamStatistics.ASSUMED);
         String actual = queries.stream()
-                .map(query -> "== " + query.name() + "\n"
-                        + Planner.explainQuery(query, queries, name.equals("split") ? SPLIT_SYMBOLS : PlanChoices.NONE))
+                .map(query -> "== " + query.name() + "\n" + Planner.explainQuery(query, context, Map.of()))
                 .collect(Collectors.joining("\n"));
 
         Path goldenFile = DIRECTORY.resolve(name + ".txt");

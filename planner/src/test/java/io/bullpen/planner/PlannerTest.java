@@ -83,7 +83,7 @@ class PlannerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            key       | SELECT price FROM trades | no PARTITION BY or GROUP BY key to route by; use 'auto' or 'single'
+            key       | SELECT price FROM trades | no PARTITION BY or GROUP BY key to route by; use 'auto' or 'time'
             two-phase | SELECT LAG(price) OVER (PARTITION BY symbol ORDER BY trade_time) FROM trades | use 'auto' or 'key'
             time      | SELECT COUNT(DISTINCT price) OVER (ORDER BY trade_time) FROM trades | would send every value to every slice
             time      | SELECT EMA(price, 0.5) OVER (ORDER BY trade_time ROWS UNBOUNDED PRECEDING) FROM trades | EMA rounds after every row

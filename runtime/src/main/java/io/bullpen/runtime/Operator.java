@@ -15,4 +15,9 @@ public interface Operator extends BatchConsumer {
 
     /** Emits what has become final, after the operator has received every row of {@code step}. */
     default void finishStep(Step step) {}
+
+    /** Returns the memory of the state and the buffers that outlive a batch. */
+    default long getRetainedBytes() {
+        return 0;
+    }
 }

@@ -22,6 +22,7 @@ public interface StatefulOperator extends Operator {
      */
     void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter);
 
+    @Override
     long getRetainedBytes();
 
     /** Selects the keys that belong to this task. */

@@ -17,6 +17,7 @@ final class ClientSession implements SqlSession {
     private final ClusterControl control;
     private final SessionSettings settings;
     private final ReadCommands reads;
+    private final PlanningCommands planning;
     private final WriteCommands writes;
     private final Consumer<String> notices;
     private final SessionCursors cursors = new SessionCursors();
@@ -28,11 +29,13 @@ final class ClientSession implements SqlSession {
             SessionSettings settings,
             ReadCommands reads,
             WriteCommands writes,
+            PlanningCommands planning,
             Consumer<String> notices) {
         this.control = control;
         this.settings = settings;
         this.reads = reads;
         this.writes = writes;
+        this.planning = planning;
         this.notices = notices;
     }
 
@@ -81,8 +84,8 @@ final class ClientSession implements SqlSession {
             case Statement.Select select -> reads.prepareSelect(select);
             case Statement.Show show -> reads.prepareShow(show);
             case Statement.Describe describe -> reads.prepareDescribe(describe);
-            case Statement.Explain explain -> reads.prepareExplain(explain);
-            case Statement.ExplainQuery explain -> reads.prepareExplain(explain);
+            case Statement.Explain explain -> planning.prepareExplain(explain);
+            case Statement.ExplainQuery explain -> planning.prepareExplain(explain);
             case Statement.CopyOut copy -> CopyOutput.prepareCopy(prepareExecution(copy.source()), copy.options());
             case Statement.SetParameter set ->
                 prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set.name(), set.value()));
@@ -95,7 +98,7 @@ final class ClientSession implements SqlSession {
             case Statement.DeclareCursor declare -> cursors.prepareDeclare(declare, prepareExecution(declare.source()));
             case Statement.Fetch fetch -> cursors.prepareFetch(fetch);
             case Statement.CloseCursor close -> prepareLocal("CLOSE CURSOR", () -> cursors.closeCursor(close.name()));
-            case Statement.Analyze _ -> throw createUnsupportedError("ANALYZE", "the planner uses no statistics");
+            case Statement.Analyze analyze -> planning.prepareAnalyze(analyze);
             case Statement.ResumeQuery resume -> Execution.withoutRows(() -> writes.resumeQuery(resume));
             case Statement.CreateUser _, Statement.AlterUser _ -> throw createNoUsersError();
         };

@@ -6,7 +6,6 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.status.ObjectDescription;
 import io.bullpen.session.status.PsqlCatalog;
-import io.bullpen.session.status.QueryExplanation;
 import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.Statement;
@@ -49,14 +48,6 @@ final class ReadCommands {
 
     Execution prepareDescribe(Statement.Describe statement) {
         return returnRows(ObjectDescription.describeObject(control.getCatalog(), namespace, statement));
-    }
-
-    Execution prepareExplain(Statement.Explain statement) {
-        return returnRows(QueryExplanation.explainSelect(control.getCatalog(), statement));
-    }
-
-    Execution prepareExplain(Statement.ExplainQuery statement) {
-        return returnRows(QueryExplanation.explainQuery(control.getCatalog(), control.getStatus(), statement));
     }
 
     private static Execution returnRows(ResultTable relation) {

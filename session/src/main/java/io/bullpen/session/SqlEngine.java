@@ -35,6 +35,7 @@ public final class SqlEngine implements SqlService {
                 settings,
                 new ReadCommands(control, namespace, settings, new SelectCommands(control, log, readBudget, notices)),
                 new WriteCommands(control, editor, user, notices),
+                new PlanningCommands(control, editor.getSampler()),
                 notices);
     }
 

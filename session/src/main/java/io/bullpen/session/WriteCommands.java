@@ -5,7 +5,6 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.environment.log.LogException;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.session.change.CatalogEditor;
 import io.bullpen.session.lookup.CatalogLookup;
@@ -17,11 +16,9 @@ import io.bullpen.session.rows.TableVersion;
 import io.bullpen.sql.Statement;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -169,22 +166,13 @@ final class WriteCommands {
         }
         Queue<String> notices = new ConcurrentLinkedQueue<>();
         try {
-            T result = change.apply(notices::add).get();
+            T result = StatementFutures.awaitResult(change.apply(notices::add));
             changeCount++;
             return result;
         } catch (InterruptedException _) {
             throw new QueryException(
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
                     "the statement was submitted before it was canceled, and may still take effect");
-        } catch (ExecutionException e) {
-            throw switch (Objects.requireNonNull(e.getCause())) {
-                case QueryException error -> error;
-                case LogException failure ->
-                    new QueryException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "a Kafka request failed: " + failure.getMessage());
-                default -> new IllegalStateException(e.getCause());
-            };
         } finally {
             notices.forEach(clientNotices);
         }

@@ -2,8 +2,11 @@ package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.coordinator.StatisticsStore;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +16,24 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FakeClusterControl implements ClusterControl {
     volatile Catalog catalog = Catalog.EMPTY;
     volatile ClusterStatus status = new ClusterStatus(List.of());
+    final StatisticsStore statistics = new StatisticsStore();
+    volatile List<Map<String, OperatorProfile>> profiles = List.of();
     volatile Hold lastHold = new Hold.Nothing();
     final Map<Integer, Long> earliestCutsByDataflow = new ConcurrentHashMap<>();
 
     @Override
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    @Override
+    public StatisticsStore getStatistics() {
+        return statistics;
+    }
+
+    @Override
+    public CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId) {
+        return CompletableFuture.completedFuture(profiles);
     }
 
     @Override

@@ -3,7 +3,9 @@ package io.bullpen.cluster.coordinator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -21,6 +23,11 @@ public interface ClusterControl {
 
     /** Returns what the workers last reported. */
     ClusterStatus getStatus();
+
+    StatisticsStore getStatistics();
+
+    /** Returns the counters of a query's operators by node ID, from each task of {@code dataflow} that answers in time. */
+    CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId);
 
     /** Records one transaction, and returns the catalog that includes it. Updates run one at a time. */
     CompletableFuture<Catalog> updateCatalog(Hold hold, Update update);

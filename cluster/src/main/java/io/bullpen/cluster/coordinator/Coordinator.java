@@ -2,15 +2,18 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final NodeEnvironment environment;
     private final Scope scope;
     private final CatalogLog catalogLog;
+    private final StatisticsStore statistics = new StatisticsStore();
+    private final ProfileRequests profiles;
     private volatile @Nullable Leader leader;
     private @Nullable Scope term;
     private long leaseOffset;
@@ -44,6 +49,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         this.environment = environment;
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
+        profiles = new ProfileRequests(environment, scope);
     }
 
     public void start() {
@@ -71,6 +77,17 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
+    public StatisticsStore getStatistics() {
+        return statistics;
+    }
+
+    @Override
+    public CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId) {
+        return CompletableFuture.completedFuture(dataflow)
+                .thenComposeAsync(_ -> profiles.requestProfiles(dataflow, queryId), scope);
+    }
+
+    @Override
     public CompletableFuture<Catalog> updateCatalog(Hold hold, Update update) {
         return callLeader(current -> current.updateCatalog(hold, update));
     }
@@ -95,7 +112,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     private void onMessage(NodeMessage message) {
         Leader current = leader;
-        if (current != null) {
+        if (message instanceof NodeMessage.ProfileReply reply) {
+            profiles.onReply(reply);
+        } else if (current != null) {
             current.onMessage(message);
         }
     }
@@ -151,10 +170,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                     catalog -> {
                         LOGGER.info(
                                 "Coordinator {} leads from catalog version {}", identity.nodeId(), catalog.version());
-                        Leader elected = new Leader(environment, newTerm, writer);
+                        Leader elected = new Leader(environment, newTerm, writer, statistics);
                         elected.start();
                         leader = elected;
                         new PlanAdapter(this, elected.getSamples(), newTerm).start();
+                        new StrategyAdapter(this, newTerm).start();
                         startMonitors(newTerm, writer);
                     });
         });

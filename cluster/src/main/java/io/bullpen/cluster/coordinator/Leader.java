@@ -42,19 +42,19 @@ final class Leader {
             long deadlineMillis,
             CompletableFuture<Catalog> result) {}
 
-    Leader(NodeEnvironment environment, Scope term, CatalogWriter writer) {
+    Leader(NodeEnvironment environment, Scope term, CatalogWriter writer, StatisticsStore statistics) {
         this.environment = environment;
         this.term = term;
         this.writer = writer;
         membership = new Membership(term);
-        samples = new SampleCollector(writer::getCatalog);
+        samples = new SampleCollector(writer::getCatalog, statistics, term);
         generations = new GenerationManager(environment, term, writer, membership);
         lastTickMillis = term.getElapsedMillis();
     }
 
     void start() {
-        samples.start(term);
         term.schedulePeriodically(LEASE_RENEWAL_MILLIS, this::renewLease);
+        samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextOperation();
             status = membership.sampleStatus();

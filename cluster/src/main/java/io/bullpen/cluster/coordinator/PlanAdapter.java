@@ -8,6 +8,8 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.Column;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.KeySplitChooser;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,27 +93,35 @@ public final class PlanAdapter {
     }
 
     private Set<List<String>> listRoutings(Catalog catalog, int dataflowId) {
+        PlanChoices choices = catalog.getPlan(dataflowId).getLatest().choices();
         return catalog.listQueries(dataflowId).stream()
                 .filter(QueryEntry::isCurrent)
+                .filter(entry -> choices.applyTo(entry.query()).strategy() == Strategy.KEY)
                 .map(entry -> routingColumnsByQueryId.computeIfAbsent(
-                        entry.query().id(), _ -> KeySplitChooser.listRoutingColumns(entry.query())))
+                        entry.query().id(), _ -> KeySplitChooser.listRoutingColumns(choices.applyTo(entry.query()))))
                 .collect(Collectors.toCollection(HashSet::new));
     }
 
     /** Records a plan version with {@code splits}, from the next possible cut. */
     public static CompletableFuture<Catalog> recordSplits(
             ClusterControl control, int dataflowId, List<KeySplit> splits) {
+        return recordVersion(control, dataflowId, choices -> choices.withKeySplits(splits));
+    }
+
+    static CompletableFuture<Catalog> recordVersion(
+            ClusterControl control, int dataflowId, UnaryOperator<PlanChoices> change) {
         ClusterControl.Update update = (catalog, cutNanos) -> {
             PlanEntry plan = catalog.getPlan(dataflowId);
-            PlanEntry next = plan.withVersion(
-                    cutNanos,
-                    plan.getLatest().choices().withKeySplits(splits),
-                    control.getStatus().getCheckpointNanos(dataflowId));
+            PlanChoices choices = change.apply(plan.getLatest().choices());
+            PlanEntry next =
+                    plan.withVersion(cutNanos, choices, control.getStatus().getCheckpointNanos(dataflowId));
             LOGGER.info(
                     "Plan version {} of dataflow {} splits {} keys",
                     next.getLatest().number(),
                     dataflowId,
-                    splits.stream().mapToInt(split -> split.keys().size()).sum());
+                    choices.keySplits().stream()
+                            .mapToInt(split -> split.keys().size())
+                            .sum());
             return CompletableFuture.completedFuture(
                     catalog.dataflows().containsKey(dataflowId) ? List.of(next) : List.of());
         };

@@ -8,20 +8,31 @@ import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.statistics.SampleReport;
 import io.bullpen.statistics.SampleWindow;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Merges the samples that readers send to the leader. It belongs to the coordinator's thread. */
 final class SampleCollector {
+    /** Each new sample discards what the planner has computed from the last one. */
+    private static final int PUBLICATION_INTERVAL_MILLIS = 10_000;
+
     private final Supplier<Catalog> catalog;
+    private final StatisticsStore statistics;
+    private final Scope term;
+    private final Set<Integer> changedDataflowIds = new TreeSet<>();
     private final SortedMap<Integer, SampleWindow> windowsByDataflow = new TreeMap<>();
 
-    SampleCollector(Supplier<Catalog> catalog) {
+    SampleCollector(Supplier<Catalog> catalog, StatisticsStore statistics, Scope term) {
         this.catalog = catalog;
+        this.statistics = statistics;
+        this.term = term;
     }
 
-    void start(Scope term) {
+    void start() {
+        term.schedulePeriodically(PUBLICATION_INTERVAL_MILLIS, this::publishSamples);
         term.schedulePeriodically(SampleReport.INTERVAL_MILLIS, this::closeIntervals);
     }
 
@@ -52,6 +63,22 @@ final class SampleCollector {
 
     private void closeIntervals() {
         windowsByDataflow.keySet().retainAll(catalog.get().dataflows().keySet());
-        windowsByDataflow.values().forEach(SampleWindow::closeInterval);
+        windowsByDataflow.forEach((dataflowId, window) -> {
+            if (window.closeInterval()) {
+                changedDataflowIds.add(dataflowId);
+            }
+        });
+    }
+
+    private void publishSamples() {
+        Catalog current = catalog.get();
+        statistics.retainTables(current.streams().keySet());
+        windowsByDataflow.forEach((dataflowId, window) -> {
+            DataflowEntry dataflow = current.dataflows().get(dataflowId);
+            if (dataflow != null && dataflow.primary() && changedDataflowIds.contains(dataflowId)) {
+                statistics.putSample(current.getStream(dataflow.table()), window.createSample(), term.getEpochMillis());
+            }
+        });
+        changedDataflowIds.clear();
     }
 }

@@ -1,10 +1,12 @@
 package io.bullpen.cluster.protocol;
 
+import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.task.TaskId;
 import io.bullpen.dataflow.task.TaskMessage;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.statistics.SampleReport;
 import java.util.List;
+import java.util.Map;
 
 /** A message between nodes. */
 public sealed interface NodeMessage {
@@ -34,6 +36,12 @@ public sealed interface NodeMessage {
 
     /** Carries a sample of one task's source rows to the leader. */
     record ReaderSample(int dataflowId, SampleReport report) implements NodeMessage {}
+
+    /** Asks a task for the counters of a query's operators. */
+    record ProfileRequest(long requestId, TaskId task, int queryId, String replyAddress) implements NodeMessage {}
+
+    /** Answers a {@link ProfileRequest}. */
+    record ProfileReply(long requestId, Map<String, OperatorProfile> profilesByNodeId) implements NodeMessage {}
 
     /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */
     record WorkerIdentity(String id, long incarnation, String address, int threadCount) {}

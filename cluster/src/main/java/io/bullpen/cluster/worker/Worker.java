@@ -141,6 +141,18 @@ public final class Worker implements AutoCloseable {
             }
         } else if (message instanceof NodeMessage.HoldRequest request) {
             scope.execute(() -> onHoldRequest(request));
+        } else if (message instanceof NodeMessage.ProfileRequest request) {
+            onProfileRequest(request);
+        }
+    }
+
+    private void onProfileRequest(NodeMessage.ProfileRequest request) {
+        Task task = tasks.get(request.task());
+        if (task != null) {
+            task.profileQuery(
+                    request.queryId(),
+                    profiles -> environment.sendMessage(
+                            request.replyAddress(), new NodeMessage.ProfileReply(request.requestId(), profiles)));
         }
     }
 

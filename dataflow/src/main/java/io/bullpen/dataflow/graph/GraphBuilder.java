@@ -39,6 +39,7 @@ final class GraphBuilder {
     private final SourceScan scan;
     private final StageList stages;
     private final RowCounter computedRows = new RowCounter();
+    private final GraphProfiler profiler = new GraphProfiler();
     private final List<OutputBuffers> outputs = new ArrayList<>();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
@@ -73,6 +74,7 @@ final class GraphBuilder {
         plan.nodes().reversed().forEach(this::collectErrorOutputs);
         plan.nodes().reversed().forEach(this::collectOverInput);
         outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());
+        profiler.addNode(plan.nodes().getFirst(), scan.getOutput(), () -> 0);
         plan.nodes().stream().skip(1).forEach(this::addNode);
         statefulNodes.values().forEach(StatefulNode::migrateState);
         return new GraphParts(
@@ -82,6 +84,7 @@ final class GraphBuilder {
                 stages.getStages(),
                 outputs,
                 computedRows,
+                profiler,
                 statefulNodes,
                 lookupTables,
                 pathsByQuery);
@@ -126,6 +129,7 @@ final class GraphBuilder {
         QueryPath path = pathsByNodeId.getOrDefault(node.inputId(), QueryPath.EMPTY);
         if (node.operator() instanceof PhysicalOperator.Output result) {
             pathsByQuery.put(result.query().id(), path);
+            profiler.addNode(node, input, () -> 0);
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
             input.getScope()
                     .addConsumer(
@@ -135,6 +139,7 @@ final class GraphBuilder {
         NodeOutput output = input.deriveOutput(node.operator());
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
+        profiler.addNode(node, output, operator::getRetainedBytes);
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path.appendOperator(operator));
         if (node.operator() instanceof PhysicalOperator.Exchange exchange) {

@@ -18,6 +18,7 @@ record GraphParts(
         List<Stage> stages,
         List<OutputBuffers> outputs,
         RowCounter computedRows,
+        GraphProfiler profiler,
         Map<String, StatefulNode> statefulNodes,
         Map<ReferenceTable, LookupTable> lookupTables,
         Map<Integer, QueryPath> pathsByQuery) {}

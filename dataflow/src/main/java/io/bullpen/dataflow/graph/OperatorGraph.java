@@ -64,6 +64,11 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
+    public Map<String, OperatorProfile> profileQuery(int queryId) {
+        return parts.profiler().profileQuery(queryId);
+    }
+
+    @Override
     public long getRetainedBytes() {
         return parts.statefulNodes().values().stream()
                 .mapToLong(StatefulNode::getRetainedBytes)

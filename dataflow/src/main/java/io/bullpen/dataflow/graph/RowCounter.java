@@ -11,6 +11,10 @@ final class RowCounter implements BatchConsumer {
         count += rowCount;
     }
 
+    long getCount() {
+        return count;
+    }
+
     long takeCount() {
         long taken = count;
         count = 0;

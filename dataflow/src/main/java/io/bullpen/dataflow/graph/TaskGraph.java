@@ -39,6 +39,9 @@ public interface TaskGraph {
     /** Moves the state to a graph for another plan or other reference rows, after all stages have finished a cut. */
     TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);
 
+    /** Returns the counters of the operators between the scan and the output of a query, by node ID. */
+    Map<String, OperatorProfile> profileQuery(int queryId);
+
     long getRetainedBytes();
 
     /** Returns the usage of each query, by query ID. A shared operator counts for each of its queries. */

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.environment.log.LogWriter;
 import java.util.EnumMap;
 import java.util.List;
@@ -86,6 +87,10 @@ final class RunningTask {
             reader.holdRecords(version);
         }
         return sequencer == null ? Long.MIN_VALUE : sequencer.holdSteps(version);
+    }
+
+    Map<String, OperatorProfile> profileQuery(int queryId) {
+        return runner.profileQuery(queryId);
     }
 
     TaskStatus sampleStatus() {

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.runtime.Step;
 import java.util.ArrayDeque;
@@ -101,6 +102,10 @@ final class StepRunner {
 
     long getFinishedStepBytes() {
         return finishedStepBytes;
+    }
+
+    Map<String, OperatorProfile> profileQuery(int queryId) {
+        return graphs.findGraph().map(graph -> graph.profileQuery(queryId)).orElse(Map.of());
     }
 
     long getStateBytes() {

@@ -5,12 +5,14 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -87,6 +89,11 @@ public final class Task {
      */
     public void hold(long version, boolean includeReader, LongConsumer acknowledge) {
         postEvent(task -> acknowledge.accept(task.hold(version, includeReader)));
+    }
+
+    /** Passes the counters of a query's operators, by node ID, to {@code receiver}. */
+    public void profileQuery(int queryId, Consumer<Map<String, OperatorProfile>> receiver) {
+        postEvent(task -> receiver.accept(task.profileQuery(queryId)));
     }
 
     public Generation getGeneration() {

@@ -26,6 +26,10 @@ public record StandingQuery(
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
 
+    public StandingQuery withStrategy(Strategy newStrategy) {
+        return new StandingQuery(id, name, plan, startNanos, newStrategy, format, partitionCount, cohort);
+    }
+
     /** Creates a query of the primary cohort. */
     public StandingQuery(
             int id,

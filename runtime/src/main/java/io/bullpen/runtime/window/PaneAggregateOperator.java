@@ -48,6 +48,11 @@ public final class PaneAggregateOperator implements Operator {
         table.compactKeys();
     }
 
+    @Override
+    public long getRetainedBytes() {
+        return table.getRetainedBytes();
+    }
+
     private void emitOldestPane(long timeNanos) {
         Pane pane = table.getOldestPane();
         for (GroupBatch batch : pane.getBatches()) {

@@ -9,6 +9,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.session.rows.TableVersion;
+import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.sql.Statement;
 import java.time.InstantSource;
@@ -30,6 +31,7 @@ public final class CatalogEditor {
     private final Namespace namespace;
     private final InstantSource clock;
     private final Executor executor;
+    private final StreamSampler sampler;
     private final Map<String, CachedTail> tailsByTable = new HashMap<>();
     private CompletableFuture<?> lastStatement = CompletableFuture.completedFuture(null);
 
@@ -43,6 +45,11 @@ public final class CatalogEditor {
         this.namespace = namespace;
         this.clock = clock;
         this.executor = executor;
+        sampler = new StreamSampler(control.getStatistics(), log, clock, executor);
+    }
+
+    public StreamSampler getSampler() {
+        return sampler;
     }
 
     public CompletableFuture<Catalog> createTable(Statement.CreateTable statement, Consumer<String> notices) {
@@ -59,7 +66,7 @@ public final class CatalogEditor {
     public CompletableFuture<Catalog> createQuery(
             Statement.CreateQuery statement, String owner, Consumer<String> notices) {
         return enqueueStatement(
-                notices, context -> QueryCreation.createQuery(context, statement, owner, this::getTail));
+                notices, context -> QueryCreation.createQuery(context, statement, owner, sampler, this::getTail));
     }
 
     public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, Consumer<String> notices) {

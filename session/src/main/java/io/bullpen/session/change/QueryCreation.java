@@ -3,9 +3,14 @@ package io.bullpen.session.change;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.lookup.PlanningContexts;
 import io.bullpen.session.source.StartPoints;
+import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.source.StreamTail;
+import io.bullpen.sql.QueryTranslator;
 import io.bullpen.sql.Statement;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,13 +25,33 @@ final class QueryCreation {
             ChangeContext context,
             Statement.CreateQuery statement,
             String owner,
+            StreamSampler sampler,
             Function<StreamEntry, StreamTail> tails) {
         Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), statement.name());
         if (existing.isPresent() && statement.ifNotExists()) {
             return context.skipStatement("query \"%s\" already exists".formatted(statement.name()));
         }
-        QueryDraft draft =
-                QueryDraft.planQuery(context.catalog(), statement.name(), statement.query(), statement.options());
+        LogicalPlan plan =
+                QueryTranslator.translateQuery(statement.query(), CatalogLookup.listTables(context.catalog()));
+        return sampler.ensureSample(context.catalog(), plan.findStream().name())
+                .thenComposeAsync(
+                        _ -> {
+                            PlanningContext planning =
+                                    PlanningContexts.forNewQuery(context.control(), context.catalog(), plan);
+                            QueryDraft draft = QueryDraft.planQuery(
+                                    statement.name(), statement.query(), statement.options(), plan, planning);
+                            return recordDraft(context, statement, draft, owner, tails);
+                        },
+                        context.executor());
+    }
+
+    private static CompletableFuture<Catalog> recordDraft(
+            ChangeContext context,
+            Statement.CreateQuery statement,
+            QueryDraft draft,
+            String owner,
+            Function<StreamEntry, StreamTail> tails) {
+        Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), statement.name());
         if (existing.isPresent() && statement.orReplace()) {
             return QueryReplacement.replaceQuery(context, existing.get(), draft);
         }

@@ -1,14 +1,12 @@
 package io.bullpen.session.change;
 
-import io.bullpen.catalog.Catalog;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.planner.Planner;
-import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.planner.PlanningContext;
 import io.bullpen.sql.QueryOptions;
-import io.bullpen.sql.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import java.util.Objects;
 
@@ -22,16 +20,17 @@ public record QueryDraft(
         DataFormat format,
         int partitionCount) {
 
-    public static QueryDraft planQuery(Catalog catalog, String name, SqlText sql, QueryOptions options) {
-        LogicalPlan plan = QueryTranslator.translateQuery(sql, CatalogLookup.listTables(catalog));
+    public static QueryDraft planQuery(
+            String name, SqlText sql, QueryOptions options, LogicalPlan plan, PlanningContext context) {
         return new QueryDraft(
                 name,
                 sql.text(),
                 options,
                 plan,
-                Planner.chooseStrategy(plan, options.strategy(), CatalogLookup.listQueriesOnSameStream(catalog, plan)),
+                Planner.chooseStrategy(plan, options.strategy(), context),
                 Objects.requireNonNullElse(options.format(), plan.findStream().format()),
-                Objects.requireNonNullElseGet(options.partitionCount(), () -> Planner.choosePartitionCount(plan)));
+                Objects.requireNonNullElseGet(
+                        options.partitionCount(), () -> Planner.choosePartitionCount(plan, context.statistics())));
     }
 
     public StandingQuery toQuery(int id, long startNanos) {

@@ -10,6 +10,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
@@ -88,6 +89,15 @@ public final class CatalogLookup {
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
                         "query \"%s\" does not exist; SHOW QUERIES lists the queries".formatted(name)));
+    }
+
+    /** Returns the strategy of {@code entry} in the latest plan version. */
+    public static Strategy getStrategy(Catalog catalog, QueryEntry entry) {
+        return catalog.getPlan(entry.dataflowId())
+                .getLatest()
+                .choices()
+                .applyTo(entry.query())
+                .strategy();
     }
 
     public static DataflowEntry getDataflow(Catalog catalog, QueryEntry query) {

@@ -39,14 +39,23 @@ final class TopicScanner {
     }
 
     private TopicScanner(
-            StreamEntry stream, LogReader reader, Executor executor, List<OffsetRange> ranges, Visitor visitor) {
+            StreamEntry stream,
+            LogReader reader,
+            Executor executor,
+            List<OffsetRange> ranges,
+            Vector[] columns,
+            Visitor visitor) {
         this.stream = stream;
         this.reader = reader;
         this.executor = executor;
         this.remainingRanges = new ArrayList<>(ranges);
         this.visitor = visitor;
         this.classifier = new RecordClassifier(stream.table());
-        this.columns = stream.table().columns().stream()
+        this.columns = columns;
+    }
+
+    static Vector[] createColumns(StreamEntry stream) {
+        return stream.table().columns().stream()
                 .map(column -> new Vector(column.type()))
                 .toArray(Vector[]::new);
     }
@@ -54,8 +63,19 @@ final class TopicScanner {
     /** Returns the offset reached in each partition, which is below the range's end after an open transaction. */
     static CompletableFuture<List<Long>> scanRanges(
             LogService log, Executor executor, StreamEntry stream, List<OffsetRange> ranges, Visitor visitor) {
+        return scanRanges(log, executor, stream, ranges, createColumns(stream), visitor);
+    }
+
+    /** Scans likewise, and decodes each record into row 0 of {@code columns} before it is visited. */
+    static CompletableFuture<List<Long>> scanRanges(
+            LogService log,
+            Executor executor,
+            StreamEntry stream,
+            List<OffsetRange> ranges,
+            Vector[] columns,
+            Visitor visitor) {
         LogReader reader = log.openReader();
-        TopicScanner scanner = new TopicScanner(stream, reader, executor, ranges, visitor);
+        TopicScanner scanner = new TopicScanner(stream, reader, executor, ranges, columns, visitor);
         scanner.fetchRemaining();
         return scanner.result.whenComplete((_, _) -> reader.close());
     }

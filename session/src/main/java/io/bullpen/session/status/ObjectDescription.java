@@ -91,7 +91,7 @@ public final class ObjectDescription {
         addColumns(query.plan().columns());
         addOptions(entry.options());
         addProperty("owner", entry.owner());
-        addProperty("strategy", Planner.formatStrategy(query.strategy()));
+        addProperty("strategy", Planner.formatStrategy(CatalogLookup.getStrategy(catalog, entry)));
         addProperty("topic", entry.topic());
         addProperty("partitions", query.partitionCount());
         addProperty("format", StatusViews.formatConstant(query.format()));

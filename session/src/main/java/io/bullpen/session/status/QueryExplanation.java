@@ -2,58 +2,89 @@ package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.Column;
+import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.task.TaskMetric;
-import io.bullpen.plan.physical.PlanChoices;
-import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.planner.Planner;
+import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.change.QueryDraft;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.lookup.PlanningContexts;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** {@code EXPLAIN}: the planner's text, one row per line. */
 public final class QueryExplanation {
     private static final String COLUMN_NAME = "QUERY PLAN";
     private static final String UNNAMED_QUERY = "unnamed";
 
+    public static final List<Column> COLUMNS =
+            ResultTable.ofLines(COLUMN_NAME, List.of()).columns();
+
     private QueryExplanation() {}
 
     /** Explains the plan that {@code CREATE QUERY} would choose now. */
-    public static ResultTable explainSelect(Catalog catalog, Statement.Explain statement) {
-        QueryDraft draft = QueryDraft.planQuery(catalog, UNNAMED_QUERY, statement.query(), statement.options());
+    public static ResultTable explainSelect(
+            ClusterControl control, Catalog catalog, Statement.Explain statement, LogicalPlan plan) {
+        PlanningContext context = PlanningContexts.forNewQuery(control, catalog, plan);
+        QueryDraft draft = QueryDraft.planQuery(UNNAMED_QUERY, statement.query(), statement.options(), plan, context);
         long startNanos = Objects.requireNonNullElse(statement.options().startNanos(), Long.MIN_VALUE);
-        return ResultTable.ofLines(COLUMN_NAME, explainPlan(catalog, draft.toQuery(catalog.nextId(), startNanos)));
+        return ResultTable.ofLines(
+                COLUMN_NAME,
+                Planner.explainQuery(draft.toQuery(catalog.nextId(), startNanos), context, Map.of())
+                        .lines()
+                        .toList());
     }
 
-    public static ResultTable explainQuery(Catalog catalog, ClusterStatus status, Statement.ExplainQuery statement) {
-        QueryEntry entry = CatalogLookup.requireQuery(catalog, statement.name());
-        List<String> lines = new ArrayList<>(explainPlan(catalog, entry.query()));
-        if (statement.analyze()) {
-            lines.addAll(describeProgress(
-                    catalog, entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)));
-        }
+    public static ResultTable explainQuery(ClusterControl control, Catalog catalog, QueryEntry entry) {
+        return ResultTable.ofLines(COLUMN_NAME, explainPlan(control, catalog, entry, List.of()));
+    }
+
+    /** Explains {@code entry} with the counters of its operators, of which {@code profiles} has one map per task that answered. */
+    public static ResultTable analyzeQuery(
+            ClusterControl control, Catalog catalog, QueryEntry entry, List<Map<String, OperatorProfile>> profiles) {
+        List<String> lines = new ArrayList<>(explainPlan(control, catalog, entry, profiles));
+        lines.add("Profiled tasks: " + profiles.size());
+        lines.addAll(describeProgress(
+                catalog, entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), control.getStatus())));
         return ResultTable.ofLines(COLUMN_NAME, lines);
     }
 
-    private static List<String> explainPlan(Catalog catalog, StandingQuery query) {
-        QueryEntry entry = catalog.queries().get(query.id());
-        PlanChoices choices = catalog.dataflows().values().stream()
-                .filter(dataflow -> entry != null
-                        ? dataflow.id() == entry.dataflowId()
-                        : dataflow.primary()
-                                && dataflow.table()
-                                        .equals(query.plan().findStream().name()))
-                .map(dataflow -> catalog.getPlan(dataflow.id()).getLatest().choices())
-                .findFirst()
-                .orElse(PlanChoices.NONE);
-        return Planner.explainQuery(query, CatalogLookup.listQueriesOnSameStream(catalog, query.plan()), choices)
+    private static List<String> explainPlan(
+            ClusterControl control, Catalog catalog, QueryEntry entry, List<Map<String, OperatorProfile>> profiles) {
+        Map<String, String> actualsByNodeId = profiles.stream()
+                .flatMap(task -> task.entrySet().stream())
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey,
+                        Collectors.mapping(
+                                Map.Entry::getValue,
+                                Collectors.collectingAndThen(Collectors.toList(), QueryExplanation::formatProfiles))));
+        return Planner.explainQuery(
+                        entry.query(), PlanningContexts.forRecordedQuery(control, catalog, entry), actualsByNodeId)
                 .lines()
                 .toList();
+    }
+
+    private static String formatProfiles(List<OperatorProfile> tasks) {
+        LongSummaryStatistics rows =
+                tasks.stream().mapToLong(OperatorProfile::rowCount).summaryStatistics();
+        long retainedBytes =
+                tasks.stream().mapToLong(OperatorProfile::retainedBytes).sum();
+        return String.format(
+                        Locale.ROOT,
+                        "actual: rows=%d skew=%.2f",
+                        rows.getSum(),
+                        rows.getSum() == 0 ? 1 : (double) rows.getMax() / rows.getAverage())
+                + (retainedBytes == 0 ? "" : " retained_bytes=" + retainedBytes);
     }
 
     private static List<String> describeProgress(Catalog catalog, QueryEntry entry, DataflowProgress progress) {

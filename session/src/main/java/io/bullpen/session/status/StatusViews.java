@@ -67,9 +67,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         return new ResultTableBuilder<>(rows)
                 .addText("name", row -> row.entry().query().name())
                 .addText("state", QueryProgress::formatState)
-                .addText(
-                        "strategy",
-                        row -> Planner.formatStrategy(row.entry().query().strategy()))
+                .addText("strategy", row -> Planner.formatStrategy(CatalogLookup.getStrategy(catalog, row.entry())))
                 .addText("topic", row -> row.entry().topic())
                 .addInteger("dataflow", row -> row.entry().dataflowId())
                 .addTime("start_time", row -> row.entry().query().startNanos())

@@ -1,0 +1,38 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/** Counts the rows of every node, once per batch. */
+final class GraphProfiler {
+    private final Map<String, NodeCounters> countersByNodeId = new HashMap<>();
+    private final Map<Integer, NodeCounters> outputsByQueryId = new HashMap<>();
+
+    private record NodeCounters(PhysicalNode node, RowCounter rows, LongSupplier retainedBytes) {}
+
+    void addNode(PhysicalNode node, NodeOutput rows, LongSupplier retainedBytes) {
+        NodeCounters counters = new NodeCounters(node, new RowCounter(), retainedBytes);
+        rows.getScope().addConsumer(counters.rows());
+        countersByNodeId.put(node.id(), counters);
+        if (node.operator() instanceof PhysicalOperator.Output output) {
+            outputsByQueryId.put(output.query().id(), counters);
+        }
+    }
+
+    Map<String, OperatorProfile> profileQuery(int queryId) {
+        Map<String, OperatorProfile> profiles = new TreeMap<>();
+        for (NodeCounters counters = outputsByQueryId.get(queryId);
+                counters != null;
+                counters = countersByNodeId.get(counters.node().inputId())) {
+            profiles.put(
+                    counters.node().id(),
+                    new OperatorProfile(
+                            counters.rows().getCount(), counters.retainedBytes().getAsLong()));
+        }
+        return profiles;
+    }
+}

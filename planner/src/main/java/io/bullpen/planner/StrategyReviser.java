@@ -1,0 +1,68 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Revises the choice between KEY and TWO_PHASE for running windows. Windows with the same routing switch together,
+ * because an exchange is paid for by its first query and disappears with its last.
+ */
+public final class StrategyReviser {
+    /** The factor by which a switch must lower the cost of the dataflow. It is well above the noise of a sample. */
+    private static final double MIN_GAIN = 1.1;
+
+    private StrategyReviser() {}
+
+    /** Returns the choices of {@code context} after the best switch among the queries {@code revisableIds}, if one pays. */
+    public static Optional<PlanChoices> reviseStrategies(PlanningContext context, Set<Integer> revisableIds) {
+        Map<Routing, List<Integer>> queryIdsByRouting = new LinkedHashMap<>();
+        for (StandingQuery query : context.running()) {
+            if (revisableIds.contains(query.id())) {
+                findSwitchableRouting(query)
+                        .ifPresent(routing -> queryIdsByRouting
+                                .computeIfAbsent(routing, _ -> new ArrayList<>())
+                                .add(query.id()));
+            }
+        }
+        if (queryIdsByRouting.isEmpty()) {
+            return Optional.empty();
+        }
+        PlanningContext reduced = context.withRunning(RepresentativeQueries.selectDistinct(context.running()));
+        double bestNanos = reduced.estimateNanosPerEvent() / MIN_GAIN;
+        PlanChoices best = null;
+        for (List<Integer> queryIds : queryIdsByRouting.values()) {
+            for (Strategy strategy : List.of(Strategy.KEY, Strategy.TWO_PHASE)) {
+                SortedMap<Integer, Strategy> strategies =
+                        new TreeMap<>(context.choices().strategies());
+                strategies.keySet().retainAll(revisableIds);
+                queryIds.forEach(id -> strategies.put(id, strategy));
+                PlanChoices choices = context.choices().withStrategies(strategies);
+                double nanos = reduced.withChoices(choices).estimateNanosPerEvent();
+                if (nanos < bestNanos) {
+                    bestNanos = nanos;
+                    best = choices;
+                }
+            }
+        }
+        return Optional.ofNullable(best).filter(choices -> !choices.equals(context.choices()));
+    }
+
+    /** Returns the routing of {@code query} if KEY and TWO_PHASE both apply to it, and it has one of them. */
+    private static Optional<Routing> findSwitchableRouting(StandingQuery query) {
+        return query.strategy() != Strategy.SINGLE
+                        && QueryNormalizer.normalizeQuery(query).getFirst() instanceof Segment.Aggregate aggregate
+                        && !aggregate.input().keys().isEmpty()
+                ? Optional.of(aggregate.input().placement())
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,30 @@
+package io.bullpen.planner.cost;
+
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * How rows are distributed over the values of a key.
+ *
+ * @param keyCount gives the expected number of distinct keys among a number of rows
+ * @param readerKeyCount likewise for distinct pairs of a key and the task that reads the row. It approaches {@code keyCount} as the key correlates with the source partition.
+ * @param busiestOwnerShare the fraction of the rows that routing by hash sends to the busiest task
+ * @param busiestReaderShare the fraction of the rows that the busiest task reads
+ */
+public record KeyDistribution(
+        DoubleUnaryOperator keyCount,
+        DoubleUnaryOperator readerKeyCount,
+        double busiestOwnerShare,
+        double busiestReaderShare) {
+    /** Returns the distribution of {@code valueCount} equally frequent values, each of which every task reads. */
+    static KeyDistribution createUniform(int valueCount, int taskCount) {
+        return new KeyDistribution(
+                countUniformValues(valueCount),
+                countUniformValues((double) valueCount * taskCount),
+                1.0 / Math.min(valueCount, taskCount),
+                1.0 / taskCount);
+    }
+
+    private static DoubleUnaryOperator countUniformValues(double valueCount) {
+        return rowCount -> -valueCount * Math.expm1(-rowCount / valueCount);
+    }
+}

@@ -1,0 +1,168 @@
+package io.bullpen.planner.cost;
+
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.planner.KeySplitChooser;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Predicts the rows of every node of a plan, and how they are spread over tasks. */
+public final class RowEstimator {
+    private static final int ASSUMED_KEY_COUNT = 1000;
+    private static final double ASSUMED_EQUALITY_SELECTIVITY = 0.1;
+    private static final double ASSUMED_RANGE_SELECTIVITY = 1.0 / 3;
+
+    private final StreamStatistics statistics;
+    private final List<Expression> sourceColumns;
+    private final Map<String, RowEstimate> estimatesByNodeId = new HashMap<>();
+
+    public RowEstimator(PhysicalPlan plan, StreamStatistics statistics) {
+        this.statistics = statistics;
+        sourceColumns = ((PhysicalOperator.Scan) plan.nodes().getFirst().operator())
+                .table().columns().stream()
+                        .<Expression>map(column -> new ColumnReference(column.name(), column.type()))
+                        .toList();
+        RowEstimate source = new RowEstimate(
+                1, describeKeys(statistics.sample(), List.of()).busiestReaderShare(), true, statistics.sample(), null);
+        for (PhysicalNode node : plan.nodes()) {
+            estimatesByNodeId.put(
+                    node.id(), node.inputId() == null ? source : estimateOutput(node.operator(), getInput(node)));
+        }
+    }
+
+    public RowEstimate getOutput(PhysicalNode node) {
+        return Objects.requireNonNull(estimatesByNodeId.get(node.id()));
+    }
+
+    RowEstimate getInput(PhysicalNode node) {
+        return Objects.requireNonNull(estimatesByNodeId.get(node.inputId()));
+    }
+
+    /** Returns the distinct {@code keys} in {@code spanNanos} of {@code rows}, counting each once per task that has it. */
+    double countGroups(RowEstimate rows, List<Expression> keys, long spanNanos) {
+        KeyDistribution distribution = describeKeys(rows.sample(), keys);
+        double sourceShare =
+                rows.groups() == null ? rows.rowsPerEvent() : rows.sample().getSourceShare();
+        return (rows.atReaders() ? distribution.readerKeyCount() : distribution.keyCount())
+                .applyAsDouble(sourceShare * countEvents(spanNanos));
+    }
+
+    double countEvents(long spanNanos) {
+        return statistics.eventsPerSecond() * (double) spanNanos / 1e9;
+    }
+
+    private RowEstimate estimateOutput(PhysicalOperator operator, RowEstimate input) {
+        return switch (operator) {
+            case PhysicalOperator.Filter filter -> applyFilter(filter, input);
+            case PhysicalOperator.LookupJoin join -> applySelection(join, input, 1);
+            case PhysicalOperator.Exchange exchange -> applyExchange(exchange, input);
+            case PhysicalOperator.PaneAggregate pane ->
+                applyAggregation(
+                        new RowEstimate.Groups(
+                                pane.keys().stream()
+                                        .map(NamedExpression::expression)
+                                        .toList(),
+                                pane.paneNanos(),
+                                pane.paneNanos()),
+                        input,
+                        1);
+            case PhysicalOperator.WindowMerge merge -> applyMerge(merge.window(), input);
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.ErrorFilter _,
+                    PhysicalOperator.Over _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> input;
+        };
+    }
+
+    private RowEstimate applyFilter(PhysicalOperator.Filter filter, RowEstimate input) {
+        RowEstimate rows = input;
+        for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
+            rows = applySelection(new PhysicalOperator.Filter(conjunct), rows, assumeSelectivity(conjunct));
+        }
+        return rows;
+    }
+
+    /** An aggregate is one row however frequent its key is, so a condition on aggregates is weighed by distinct keys. */
+    private RowEstimate applySelection(PhysicalOperator operator, RowEstimate input, double assumedSelectivity) {
+        RowSample selected = input.sample().applyOperator(operator).orElse(null);
+        if (selected == null) {
+            return input.selectRows(assumedSelectivity, input.sample());
+        }
+        RowEstimate.Groups groups = input.groups();
+        double selectivity = groups == null
+                ? selected.getSourceShare() / input.sample().getSourceShare()
+                : countGroups(input.selectRows(1, selected), groups.keys(), groups.spanNanos())
+                        / countGroups(input, groups.keys(), groups.spanNanos());
+        return input.selectRows(Math.min(1, selectivity), selected);
+    }
+
+    private RowEstimate applyExchange(PhysicalOperator.Exchange exchange, RowEstimate input) {
+        Routing routing = exchange.routing();
+        if (exchange.slicing() != null) {
+            return input.moveRows(1.0 / statistics.taskCount());
+        }
+        if (routing == null) {
+            return input;
+        }
+        double share = describeKeys(input.sample(), routing.keys()).busiestOwnerShare();
+        // A greater imbalance lasts only until a plan version splits the frequent keys.
+        boolean splittable =
+                input.groups() == null && !routing.keys().isEmpty() && sourceColumns.containsAll(routing.keys());
+        return input.moveRows(
+                splittable ? Math.min(share, KeySplitChooser.MIN_LOAD_TO_SPLIT / statistics.taskCount()) : share);
+    }
+
+    private RowEstimate applyMerge(Window window, RowEstimate partials) {
+        List<Expression> keys = Objects.requireNonNull(partials.groups()).keys();
+        return applyAggregation(
+                new RowEstimate.Groups(keys, window.sizeNanos(), window.slideNanos()),
+                partials,
+                (double) window.sizeNanos() / (double) window.slideNanos());
+    }
+
+    private RowEstimate applyAggregation(RowEstimate.Groups groups, RowEstimate input, double maxOutputsPerInput) {
+        double rowsPerEvent = countGroups(input, groups.keys(), groups.spanNanos()) / countEvents(groups.periodNanos());
+        return new RowEstimate(
+                Math.min(rowsPerEvent, input.rowsPerEvent() * maxOutputsPerInput),
+                input.busiestShare(),
+                input.atReaders(),
+                input.sample(),
+                groups);
+    }
+
+    private KeyDistribution describeKeys(RowSample sample, List<Expression> keys) {
+        return sample.describeKeys(keys)
+                .orElseGet(() ->
+                        KeyDistribution.createUniform(keys.isEmpty() ? 1 : ASSUMED_KEY_COUNT, statistics.taskCount()));
+    }
+
+    private static double assumeSelectivity(Expression predicate) {
+        if (!(predicate instanceof Call call)) {
+            return ASSUMED_RANGE_SELECTIVITY;
+        }
+        var operands = call.arguments().stream().mapToDouble(RowEstimator::assumeSelectivity);
+        return switch (call.function()) {
+            case AND -> operands.reduce(1, (left, right) -> left * right);
+            case OR -> operands.reduce(0, (left, right) -> left + right - left * right);
+            case NOT -> 1 - operands.sum();
+            case EQUAL, IN, LIKE, IS_NULL -> ASSUMED_EQUALITY_SELECTIVITY;
+            case NOT_EQUAL -> 1 - ASSUMED_EQUALITY_SELECTIVITY;
+            // A stream soon passes a lower bound on time, such as the start of a query.
+            case GREATER_OR_EQUAL ->
+                call.arguments().getLast().type().kind() == TypeKind.TIMESTAMP ? 1 : ASSUMED_RANGE_SELECTIVITY;
+            default -> ASSUMED_RANGE_SELECTIVITY;
+        };
+    }
+}

@@ -1,0 +1,74 @@
+package io.bullpen.session;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.source.StreamSampler;
+import io.bullpen.session.status.QueryExplanation;
+import io.bullpen.session.status.StatisticsView;
+import io.bullpen.session.value.ResultTable;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.Statement;
+import io.bullpen.statistics.StreamSample;
+import java.util.ArrayList;
+import java.util.List;
+
+/** {@code ANALYZE} and {@code EXPLAIN}. */
+record PlanningCommands(ClusterControl control, StreamSampler sampler) {
+    Execution prepareAnalyze(Statement.Analyze statement) {
+        Catalog catalog = control.getCatalog();
+        List<Table> tables = statement.table() == null
+                ? CatalogLookup.listTables(catalog)
+                : List.of(CatalogLookup.requireTable(catalog, statement.table()));
+        return new Execution(StatisticsView.describeSamples(List.of()).columns(), () -> {
+            List<StreamSample> samples = new ArrayList<>();
+            for (Table table : tables) {
+                // The planner reads all rows of a reference table, so that needs no sample.
+                if (table instanceof StreamTable) {
+                    samples.add(StatementFutures.awaitResult(sampler.refreshSample(catalog.getStream(table.name()))));
+                }
+            }
+            return toResult(StatisticsView.describeSamples(samples));
+        });
+    }
+
+    Execution prepareExplain(Statement.Explain statement) {
+        Catalog catalog = control.getCatalog();
+        LogicalPlan plan = QueryTranslator.translateQuery(statement.query(), CatalogLookup.listTables(catalog));
+        return new Execution(QueryExplanation.COLUMNS, () -> {
+            ensureSample(catalog, plan);
+            return toResult(QueryExplanation.explainSelect(control, catalog, statement, plan));
+        });
+    }
+
+    Execution prepareExplain(Statement.ExplainQuery statement) {
+        Catalog catalog = control.getCatalog();
+        QueryEntry entry = CatalogLookup.requireQuery(catalog, statement.name());
+        return new Execution(QueryExplanation.COLUMNS, () -> {
+            ensureSample(catalog, entry.query().plan());
+            return toResult(
+                    statement.analyze()
+                            ? QueryExplanation.analyzeQuery(
+                                    control,
+                                    catalog,
+                                    entry,
+                                    StatementFutures.awaitResult(control.profileQuery(
+                                            CatalogLookup.getDataflow(catalog, entry),
+                                            entry.query().id())))
+                            : QueryExplanation.explainQuery(control, catalog, entry));
+        });
+    }
+
+    private void ensureSample(Catalog catalog, LogicalPlan plan) throws InterruptedException {
+        StatementFutures.awaitResult(
+                sampler.ensureSample(catalog, plan.findStream().name()));
+    }
+
+    private static Result toResult(ResultTable table) {
+        return new Result.Rows(ResultCursor.of(table.rows()));
+    }
+}

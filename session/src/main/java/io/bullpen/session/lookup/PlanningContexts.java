@@ -1,0 +1,50 @@
+package io.bullpen.session.lookup;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.cost.StreamStatistics;
+import java.util.List;
+
+/** Gathers what the planner needs to know about a stream. */
+public final class PlanningContexts {
+    private PlanningContexts() {}
+
+    /** Returns the context of a query that will end up in the primary dataflow of its stream. */
+    public static PlanningContext forNewQuery(ClusterControl control, Catalog catalog, LogicalPlan plan) {
+        PlanChoices choices = CatalogLookup.listDataflows(
+                        catalog, plan.findStream().name())
+                .stream()
+                .filter(DataflowEntry::primary)
+                .map(dataflow -> catalog.getPlan(dataflow.id()).getLatest().choices())
+                .findFirst()
+                .orElse(PlanChoices.NONE);
+        return new PlanningContext(
+                plan.findStream(),
+                CatalogLookup.listQueriesOnSameStream(catalog, plan),
+                choices,
+                analyzeStream(control, catalog, plan));
+    }
+
+    public static PlanningContext forRecordedQuery(ClusterControl control, Catalog catalog, QueryEntry entry) {
+        LogicalPlan plan = entry.query().plan();
+        List<StandingQuery> running = CatalogLookup.listCurrentQueries(catalog).stream()
+                .filter(other -> other.dataflowId() == entry.dataflowId())
+                .map(QueryEntry::query)
+                .toList();
+        return new PlanningContext(
+                plan.findStream(),
+                running,
+                catalog.getPlan(entry.dataflowId()).getLatest().choices(),
+                analyzeStream(control, catalog, plan));
+    }
+
+    private static StreamStatistics analyzeStream(ClusterControl control, Catalog catalog, LogicalPlan plan) {
+        return control.getStatistics().analyzeStream(catalog, plan.findStream().name(), control.getStatus());
+    }
+}

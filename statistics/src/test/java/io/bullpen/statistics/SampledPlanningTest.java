@@ -1,0 +1,167 @@
+package io.bullpen.statistics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.bullpen.data.Position;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.planner.Planner;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.StrategyReviser;
+import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SampledPlanningTest {
+    private static final int TASK_COUNT = 8;
+    private static final String WINDOWS =
+            " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) e ";
+    private static final String SUM_BY_NAME =
+            "SELECT name, SUM(amount)" + WINDOWS + "GROUP BY name, window_start, window_end";
+    private static final String FRAME_BY_NAME =
+            "SELECT SUM(amount) OVER (PARTITION BY e.name ORDER BY event_time ROWS 9 PRECEDING) FROM events e ";
+    private static final ReferenceTable OWNERS =
+            (ReferenceTable) ((Statement.CreateTable) StatementParser.parseStatement(
+                            SqlText.of("CREATE TABLE owners (name VARCHAR PRIMARY KEY, team BIGINT)")))
+                    .table();
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void aggregatesInTwoPhasesOnlyIfKeysRepeatWithinPane() {
+        assertThat(chooseStrategy(SUM_BY_NAME, sampleStream(1_000_000, _ -> random.nextInt(1000))))
+                .isEqualTo(Strategy.TWO_PHASE);
+        assertThat(chooseStrategy(SUM_BY_NAME, sampleStream(40_000, _ -> random.nextInt(5000))))
+                .isEqualTo(Strategy.KEY);
+    }
+
+    @Test
+    void aggregatesAtReadersIfKeysFollowPartitions() {
+        StreamStatistics correlated =
+                sampleStream(40_000, partition -> partition + TASK_COUNT * random.nextInt(5000 / TASK_COUNT));
+
+        assertThat(chooseStrategy(SUM_BY_NAME, correlated)).isEqualTo(Strategy.TWO_PHASE);
+    }
+
+    @Test
+    void treatsExistingExchangeAsFree() {
+        StandingQuery running = createQuery(FRAME_BY_NAME, Strategy.KEY);
+
+        assertThat(chooseStrategy(SUM_BY_NAME, sampleStream(1_000_000, _ -> random.nextInt(1000)), running))
+                .isEqualTo(Strategy.KEY);
+    }
+
+    @Test
+    void slicesKeylessFrameOnlyIfItIsShort() {
+        StreamStatistics statistics = sampleStream(1_000_000, _ -> 0);
+        String sql = "SELECT SUM(amount) OVER (ORDER BY event_time %s PRECEDING) FROM events";
+
+        assertThat(chooseStrategy(sql.formatted("ROWS 9"), statistics)).isEqualTo(Strategy.TIME);
+        assertThat(chooseStrategy(sql.formatted("RANGE INTERVAL '1' SECOND"), statistics))
+                .isEqualTo(Strategy.SINGLE);
+    }
+
+    @Test
+    void runsSelectiveQueryInOneTask() {
+        StreamStatistics statistics = sampleStream(1_000_000, _ -> random.nextInt(5000));
+
+        assertThat(chooseStrategy(FRAME_BY_NAME + "WHERE name LIKE 'k123%'", statistics))
+                .isEqualTo(Strategy.SINGLE);
+        assertThat(chooseStrategy(FRAME_BY_NAME + "WHERE name LIKE 'k%'", statistics))
+                .isEqualTo(Strategy.KEY);
+    }
+
+    @Test
+    void sizesResultTopicBySelectivityThroughJoin() {
+        StreamStatistics statistics = sampleStream(1_000_000, _ -> random.nextInt(200));
+        String joined = FRAME_BY_NAME + "JOIN owners o ON o.name = e.name ";
+
+        assertThat(Stream.of(FRAME_BY_NAME, joined, joined + "WHERE team = 1", FRAME_BY_NAME + "WHERE 10 / amount > 20")
+                        .map(sql -> Planner.choosePartitionCount(translateQuery(sql), statistics)))
+                .containsExactly(16, 8, 4, 1);
+    }
+
+    @Test
+    void revisesOnlyUnforcedStrategyAndOnlyOnce() {
+        StreamStatistics statistics = sampleStream(40_000, _ -> random.nextInt(5000));
+        List<StandingQuery> running = List.of(createQuery(SUM_BY_NAME, Strategy.TWO_PHASE));
+        PlanningContext context = new PlanningContext(TestStream.TABLE, running, PlanChoices.NONE, statistics);
+
+        PlanChoices revised =
+                StrategyReviser.reviseStrategies(context, Set.of(1)).orElseThrow();
+
+        assertThat(revised.strategies()).isEqualTo(Map.of(1, Strategy.KEY));
+        assertThat(StrategyReviser.reviseStrategies(context, Set.of())).isEmpty();
+        assertThat(StrategyReviser.reviseStrategies(
+                        new PlanningContext(TestStream.TABLE, running, revised, statistics), Set.of(1)))
+                .isEmpty();
+    }
+
+    @Test
+    void predictsDistinctCountsBelowAndAboveSampleSize() {
+        FrequencyProfile profile = new FrequencyProfile(
+                random.longs(StreamSample.TARGET_ROW_COUNT, 0, 50_000).toArray());
+
+        for (int rowCount : new int[] {1000, 50_000, 1_000_000}) {
+            assertThat(profile.estimateDistinctCount(rowCount))
+                    .isCloseTo(
+                            (double)
+                                    random.longs(rowCount, 0, 50_000).distinct().count(),
+                            withinPercentage(10));
+        }
+    }
+
+    private StreamStatistics sampleStream(int rowsPerSecond, IntUnaryOperator drawKeyInPartition) {
+        List<SampledRow> rows = new ArrayList<>();
+        for (int row = 0; row < StreamSample.TARGET_ROW_COUNT; row++) {
+            int partition = row % TASK_COUNT;
+            rows.add(new SampledRow(
+                    Position.toSequence(partition, row / TASK_COUNT),
+                    List.of(
+                            "k" + drawKeyInPartition.applyAsInt(partition),
+                            random.nextLong(10),
+                            row * 1_000_000_000L / rowsPerSecond)));
+        }
+        Map<List<Object>, List<Object>> owners = new HashMap<>();
+        for (long key = 0; key < 120; key++) {
+            owners.put(List.of("k" + key), List.of("k" + key, key % 2));
+        }
+        return SampleAnalyzer.analyzeSample(
+                new StreamSample(TestStream.TABLE, rows, Map.of()),
+                TASK_COUNT,
+                partition -> partition,
+                _ -> new ReferenceRows(owners));
+    }
+
+    private static Strategy chooseStrategy(String sql, StreamStatistics statistics, StandingQuery... running) {
+        return Planner.chooseStrategy(
+                translateQuery(sql),
+                null,
+                new PlanningContext(TestStream.TABLE, List.of(running), PlanChoices.NONE, statistics));
+    }
+
+    private static StandingQuery createQuery(String sql, Strategy strategy) {
+        return new StandingQuery(1, "running", translateQuery(sql), Long.MIN_VALUE, strategy, DataFormat.JSON, 1);
+    }
+
+    private static LogicalPlan translateQuery(String sql) {
+        return QueryTranslator.translateQuery(SqlText.of(sql), List.of(TestStream.TABLE, OWNERS));
+    }
+}
