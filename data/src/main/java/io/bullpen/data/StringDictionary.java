@@ -22,6 +22,7 @@ public final class StringDictionary {
     private int[] slots = new int[MIN_SLOT_COUNT];
 
     private int size;
+    private int maxLength;
 
     public int intern(String text) {
         byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
@@ -70,12 +71,17 @@ public final class StringDictionary {
         bytes.writeBytes(source, offset, length);
         offsets[size + 1] = bytes.getLength();
         hashes[size] = hash;
+        maxLength = Math.max(maxLength, length);
         insertCode(size);
         return size++;
     }
 
     public int size() {
         return size;
+    }
+
+    public int getMaxLength() {
+        return maxLength;
     }
 
     public boolean isFull() {

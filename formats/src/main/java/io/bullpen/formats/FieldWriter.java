@@ -10,6 +10,8 @@ import io.bullpen.data.Vector;
  * returns the index after the field and may change the 8 bytes from there.
  */
 abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
+    private static final int MAX_SHORT_STRING_BYTES = 32;
+
     final SqlType type;
     Vector column;
     private final ByteConstant nullField;
@@ -49,16 +51,22 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
     /** Starts a batch, and returns a bound on the size of the field in any of its selected rows. */
     final int bindColumn(Vector batch, int[] rows, int count) {
         column = batch;
+        int maxLength = type.kind() == TypeKind.VARCHAR ? boundStringLength(rows, count) : 0;
+        return nullField.getLength() + getMaxValueBytes() + getMaxExpansion() * maxLength;
+    }
+
+    /** Looks at the rows only if one long entry of the dictionary would otherwise inflate every buffer. */
+    private int boundStringLength(int[] rows, int count) {
+        StringDictionary dictionary = column.getDictionary();
+        if (dictionary.getMaxLength() <= MAX_SHORT_STRING_BYTES) {
+            return dictionary.getMaxLength();
+        }
         int maxLength = 0;
-        if (type.kind() == TypeKind.VARCHAR) {
-            StringDictionary dictionary = batch.getDictionary();
-            long[] codes = batch.getWords();
-            for (int i = 0; i < count; i++) {
-                if (!isNull(rows[i])) {
-                    maxLength = Math.max(maxLength, dictionary.getLength((int) codes[rows[i]]));
-                }
+        for (int i = 0; i < count; i++) {
+            if (!isNull(rows[i])) {
+                maxLength = Math.max(maxLength, dictionary.getLength((int) column.getWords()[rows[i]]));
             }
         }
-        return nullField.getLength() + getMaxValueBytes() + getMaxExpansion() * maxLength;
+        return maxLength;
     }
 }

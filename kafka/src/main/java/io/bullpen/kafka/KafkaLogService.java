@@ -154,9 +154,12 @@ public final class KafkaLogService implements LogService {
 
     @Override
     public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
-        return adaptFuture(
-                "fence %d transactional IDs".formatted(transactionalIds.size()),
-                admin.fenceProducers(transactionalIds).all());
+        // Within one call, the admin client backs off for up to a second between the IDs of one coordinator.
+        return CompletableFuture.allOf(transactionalIds.stream()
+                .map(id -> adaptFuture(
+                        "fence the writer \"%s\"".formatted(id),
+                        admin.fenceProducers(List.of(id)).all()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
