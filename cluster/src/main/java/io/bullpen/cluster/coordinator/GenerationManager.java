@@ -4,13 +4,13 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
-import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,18 +49,28 @@ final class GenerationManager {
         this.membership = membership;
     }
 
-    /** Starts the first reassignment that is due, or returns null if there is none. */
+    /**
+     * Starts the reassignments that are due, or returns null if there is none. They run together, because an open
+     * transaction of any failed dataflow blocks the position topic until its writer is fenced.
+     */
     @Nullable
     CompletableFuture<Catalog> startNextReassignment() {
         Catalog catalog = writer.getCatalog();
         observations.keySet().retainAll(catalog.dataflows().keySet());
+        List<DataflowEntry> due = new ArrayList<>();
+        List<DataflowEntry> others = new ArrayList<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            DataflowEntry due = inspectDataflow(catalog, dataflow);
-            if (due != null) {
-                return startGeneration(due, due.error() == null ? membership::listUsableSlots : List::of);
-            }
+            Optional.ofNullable(inspectDataflow(catalog, dataflow))
+                    .ifPresentOrElse(due::add, () -> others.add(dataflow));
         }
-        return null;
+        if (due.isEmpty()) {
+            return null;
+        }
+        others.stream()
+                .filter(dataflow -> !findFailures(dataflow).isEmpty())
+                .map(this::applyFailures)
+                .forEach(due::add);
+        return startGenerations(due, membership::listUsableSlots);
     }
 
     /** Fences the writers of a dataflow by a generation without tasks, then removes it. */
@@ -67,7 +79,7 @@ final class GenerationManager {
         if (dataflow == null) {
             return CompletableFuture.completedFuture(writer.getCatalog());
         }
-        return startGeneration(dataflow, List::of)
+        return startGenerations(List.of(dataflow), List::of)
                 .thenComposeAsync(
                         catalog -> {
                             DataflowEntry stopped =
@@ -104,20 +116,23 @@ final class GenerationManager {
             lostWorkers.forEach(membership::countFailure);
             return dataflow;
         }
-        SortedMap<String, NodeMessage.GenerationFailure> failures =
-                membership.findFailures(dataflow.id(), generation.number());
-        if (!failures.isEmpty()) {
+        if (!findFailures(dataflow).isEmpty()) {
             // The wait collects the reports of the other workers, and shows whether an unreachable one is alive.
             return hasLasted(dataflow, generation.number(), Membership.CONFIRMATION_MILLIS)
-                    ? applyFailures(dataflow, failures)
+                    ? applyFailures(dataflow)
                     : null;
         }
         List<Generation.TaskSlot> expected = dataflow.error() == null ? membership.listUsableSlots() : List.of();
         return membership.isSettled() && !expected.equals(generation.tasks()) ? dataflow : null;
     }
 
-    private DataflowEntry applyFailures(
-            DataflowEntry dataflow, SortedMap<String, NodeMessage.GenerationFailure> failures) {
+    private SortedMap<String, NodeMessage.GenerationFailure> findFailures(DataflowEntry dataflow) {
+        Generation generation = dataflow.generation();
+        return generation == null ? new TreeMap<>() : membership.findFailures(dataflow.id(), generation.number());
+    }
+
+    private DataflowEntry applyFailures(DataflowEntry dataflow) {
+        SortedMap<String, NodeMessage.GenerationFailure> failures = findFailures(dataflow);
         LOGGER.warn("Dataflow {} failed: {}", dataflow.id(), failures);
         for (NodeMessage.GenerationFailure failure : failures.values()) {
             if (failure.permanent()) {
@@ -137,41 +152,57 @@ final class GenerationManager {
     }
 
     /** Performs the four steps of a generation change. A new leader that finds an inactive generation repeats all. */
-    private CompletableFuture<Catalog> startGeneration(
-            DataflowEntry dataflow, Supplier<List<Generation.TaskSlot>> slots) {
+    private CompletableFuture<Catalog> startGenerations(
+            List<DataflowEntry> dataflows, Supplier<List<Generation.TaskSlot>> slots) {
+        List<CatalogChange> proposals = dataflows.stream()
+                .<CatalogChange>map(dataflow -> dataflow.withGeneration(dataflow.proposeGeneration()))
+                .toList();
+        return writer.appendChanges(proposals)
+                .thenCompose(_ -> CompletableFuture.allOf(
+                        dataflows.stream().map(this::fencePredecessor).toArray(CompletableFuture<?>[]::new)))
+                .thenCompose(_ -> Futures.collectAll(dataflows.stream()
+                        .map(dataflow -> prepareActivation(dataflow, slots))
+                        .toList()))
+                .thenComposeAsync(entries -> writer.appendChanges(List.copyOf(entries)), term);
+    }
+
+    private CompletableFuture<Void> fencePredecessor(DataflowEntry dataflow) {
         Generation next = dataflow.proposeGeneration();
         LogService log = environment.log();
-        Namespace namespace = environment.namespace();
+        return next.tasks().isEmpty()
+                ? SystemTopics.createCheckpointTopic(log, environment.namespace(), dataflow.id())
+                : log.fenceWriters(listWriterIds(dataflow.id(), next));
+    }
+
+    private CompletableFuture<DataflowEntry> prepareActivation(
+            DataflowEntry dataflow, Supplier<List<Generation.TaskSlot>> slots) {
+        Generation next = dataflow.proposeGeneration();
         List<QueryEntry> queries = writer.getCatalog().listQueries(dataflow.id());
-        return writer.appendChanges(List.of(dataflow.withGeneration(next)))
-                .thenCompose(_ -> next.tasks().isEmpty()
-                        ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id())
-                        : log.fenceWriters(listWriterIds(dataflow.id(), next)))
-                .thenCompose(_ -> PositionLog.readRecovery(log, namespace, dataflow.id(), next, queries))
-                .thenComposeAsync(
+        return PositionLog.readRecovery(environment.log(), environment.namespace(), dataflow.id(), next, queries)
+                .thenApplyAsync(
                         recovery -> {
-                            Generation active = new Generation(next.number(), true, slots.get(), recovery);
+                            List<Generation.TaskSlot> tasks = dataflow.error() == null ? slots.get() : List.of();
                             LOGGER.info(
                                     "Activating generation {} of dataflow {} with {} tasks",
-                                    active.number(),
+                                    next.number(),
                                     dataflow.id(),
-                                    active.tasks().size());
-                            return writer.appendChanges(List.of(dataflow.withGeneration(active)));
+                                    tasks.size());
+                            return dataflow.withGeneration(new Generation(next.number(), true, tasks, recovery));
                         },
                         term)
-                .exceptionallyComposeAsync(
-                        failure -> stopIfUnreadable(dataflow, next, Scope.unwrapFailure(failure)), term);
+                .exceptionallyCompose(failure -> stopIfUnreadable(dataflow, next, Scope.unwrapFailure(failure)));
     }
 
     /** A position record that cannot be read stops its dataflow, because every leader would fail on it again. */
-    private CompletableFuture<Catalog> stopIfUnreadable(DataflowEntry dataflow, Generation next, Throwable failure) {
+    private static CompletableFuture<DataflowEntry> stopIfUnreadable(
+            DataflowEntry dataflow, Generation next, Throwable failure) {
         if (!(failure instanceof QueryException)) {
             return CompletableFuture.failedFuture(failure);
         }
         LOGGER.error("Stopping dataflow {}: {}", dataflow.id(), failure.getMessage());
         Generation stopped = new Generation(next.number(), true, List.of(), next.recovery());
-        return writer.appendChanges(
-                List.of(dataflow.withGeneration(stopped).withError(String.valueOf(failure.getMessage()))));
+        return CompletableFuture.completedFuture(
+                dataflow.withGeneration(stopped).withError(String.valueOf(failure.getMessage())));
     }
 
     private List<String> listWriterIds(int dataflowId, Generation next) {

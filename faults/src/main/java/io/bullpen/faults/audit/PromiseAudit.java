@@ -3,6 +3,7 @@ package io.bullpen.faults.audit;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.faults.history.StatementClient;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -151,9 +152,13 @@ public final class PromiseAudit {
         return new Finding(
                 "acknowledged statements",
                 counts.toString(),
-                run.statements().stream()
-                        .filter(statement -> !statement.effect().test(run.catalogHistory()))
-                        .map(statement -> "the catalog lacks: " + statement.sql())
+                Stream.concat(
+                                run.initialQueries().stream()
+                                        .filter(name -> !run.catalogHistory().hasCurrentQuery(name)),
+                                run.statements().stream()
+                                        .filter(statement -> !statement.effect().test(run.catalogHistory()))
+                                        .map(StatementClient.Acknowledged::sql))
+                        .map(lost -> "the catalog lacks: " + lost)
                         .toList());
     }
 

@@ -7,7 +7,9 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.environment.log.LogService;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,8 +24,9 @@ import java.util.stream.Collectors;
 public record CatalogHistory(Catalog catalog, Set<String> referenceValues) {
     public static CatalogHistory readHistory(LogService log) {
         SortedMap<Integer, QueryEntry> queries = new TreeMap<>();
-        Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new java.util.IdentityHashMap<>());
+        Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
         Catalog latest = CatalogLog.replayCatalog(log, Namespace.DEFAULT, version -> {
+                    endWithdrawnQueries(queries, version);
                     queries.putAll(version.queries());
                     version.references().values().forEach(table -> changes.addAll(table.changes()));
                 })
@@ -34,6 +37,21 @@ public record CatalogHistory(Catalog catalog, Set<String> referenceValues) {
                 .map(String::valueOf)
                 .collect(Collectors.toSet());
         return new CatalogHistory(latest.apply(List.copyOf(queries.values())), values);
+    }
+
+    /** A statement that drops or replaces a definition before its start removes it, so it has no output. */
+    private static void endWithdrawnQueries(Map<Integer, QueryEntry> queries, Catalog next) {
+        Set<String> currentTopics = queries.values().stream()
+                .filter(QueryEntry::isCurrent)
+                .map(QueryEntry::topic)
+                .collect(Collectors.toSet());
+        queries.replaceAll((id, entry) -> !next.queries().containsKey(id) && currentTopics.contains(entry.topic())
+                ? entry.withEnd(entry.query().startNanos(), null)
+                : entry);
+    }
+
+    public boolean hasCurrentQuery(String name) {
+        return listVersions(name).stream().anyMatch(QueryEntry::isCurrent);
     }
 
     /** Returns the definitions that the query {@code name} has had, oldest first. */

@@ -1,7 +1,6 @@
 package io.bullpen.faults.history;
 
 import io.bullpen.benchmark.ClusterClient;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cli.CommandException;
 import io.bullpen.cli.client.SqlConnections;
 import java.sql.Connection;
@@ -9,8 +8,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,7 @@ public final class StatementClient implements AutoCloseable {
     private final RandomGenerator random;
     private final Queue<Acknowledged> acknowledged = new ConcurrentLinkedQueue<>();
     private final Deque<OwnQuery> queries = new ArrayDeque<>();
+    private final Set<String> attemptedDrops = new HashSet<>();
     private final ClientLoop loop;
     private volatile long lastSuccessfulStartMillis;
     private boolean catchUpRequested;
@@ -77,9 +79,8 @@ public final class StatementClient implements AutoCloseable {
             defineQuery("CREATE OR REPLACE", queries.getLast(), "");
         } else if (choice == 2 && !queries.isEmpty()) {
             String dropped = queries.removeFirst().name();
-            tryExecute(
-                    "DROP QUERY " + dropped,
-                    history -> history.listVersions(dropped).stream().noneMatch(QueryEntry::isCurrent));
+            attemptedDrops.add(dropped);
+            tryExecute("DROP QUERY " + dropped, history -> !history.hasCurrentQuery(dropped));
         } else if (choice < 5 && queries.size() < MAX_QUERY_COUNT) {
             OwnQuery query = new OwnQuery(name, QUERY_TEMPLATES.get(random.nextInt(QUERY_TEMPLATES.size())));
             if (defineQuery("CREATE", query, "")) {
@@ -99,7 +100,8 @@ public final class StatementClient implements AutoCloseable {
         return tryExecute(
                 "%s QUERY %s%s AS %s".formatted(command, query.name(), options, select),
                 history -> history.listVersions(query.name()).stream()
-                        .anyMatch(entry -> entry.sql().contains(select)));
+                                .anyMatch(entry -> entry.sql().contains(select))
+                        && (history.hasCurrentQuery(query.name()) || attemptedDrops.contains(query.name())));
     }
 
     /** Returns false if the statement failed or its outcome is unknown. */

@@ -70,6 +70,29 @@ class AvailabilityTest {
         assertThat(statement).isCompleted();
     }
 
+    @Test
+    void recoversBeforeOpenTransactionOfAnotherDataflowExpires() {
+        simulator.awaitResult(cluster.executeStatement("""
+        CREATE TABLE times (event_time TIMESTAMP(3) NOT NULL, WATERMARK FOR event_time AS event_time - INTERVAL '1' SECOND)
+        WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json')"""));
+        simulator.awaitResult(cluster.executeStatement("CREATE QUERY all_times AS SELECT event_time FROM times"));
+        LogPartition partition = new LogPartition(Namespace.DEFAULT.getResultTopic("all_times"), 0);
+        // The first records of the topic are in a transaction that is still open.
+        assertThat(simulator.runUntil(
+                        () -> cluster.getLog()
+                                        .listOffsets(partition.topic())
+                                        .getFirst()
+                                        .end()
+                                > 0,
+                        20_000))
+                .isTrue();
+
+        WORKERS.forEach(name -> cluster.getProcess(name).kill());
+        WORKERS.forEach(cluster::restartNode);
+
+        assertThat(countRowsDuring(5000)).isPositive();
+    }
+
     @ParameterizedTest
     @CsvSource({"1200, 300", "2600, 1400", "5000, 5000"})
     void boundsRestartsByRepeatedlyPausedWorker(int pauseMillis, int runMillis) {
