@@ -16,14 +16,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Executes the examples of the SQL reference with the planner and the operators, and compares them with the reference executor. */
 class DocumentedExamplesTest extends SessionFixture {
-    @Test
-    void computesReferenceResultOfEveryExample() throws IOException, InterruptedException {
+    @BeforeEach
+    void createTables() throws IOException, InterruptedException {
         execute(Files.readString(Path.of("../workloads/schema.sql")).replace("'avro'", "'json'"));
         execute("INSERT INTO symbols VALUES ('S0', 'Energy', 'Oil'), ('S1', 'Financials', 'Index funds')");
+    }
+
+    @Test
+    void limitsLengthOfComputedStrings() throws InterruptedException {
+        List<List<Object>> trades = appendTrades(new Random(1));
+        String longest = "REPLACE('%1$s', 'a', '%1$s%1$s')".formatted("a".repeat(1024));
+        for (String text : List.of(
+                longest + " || SUBSTRING(venue, 1, trade_id)",
+                "REPLACE(SUBSTRING('ab', 1, trade_id + 1), 'a', " + longest + ")")) {
+            String query = "SELECT CHAR_LENGTH(" + text + ") FROM trades WHERE trade_id < 2";
+            assertThat(queryRows(query + " LIMIT 5"))
+                    .containsExactly("2097152")
+                    .isEqualTo(computeExpectedRows(SqlText.of(query), trades));
+            assertThat(notices.getLast()).contains("overflow");
+        }
+    }
+
+    @Test
+    void computesReferenceResultOfEveryExample() throws IOException, InterruptedException {
         List<List<Object>> trades = appendTrades(new Random(1));
         List<SqlText> examples = Pattern.compile("(?s)```sql\n(.*?)```")
                 .matcher(Files.readString(Path.of("../docs/sql.md")))

@@ -19,8 +19,8 @@ final class FailureAnalysis {
         return switch (call.function()) {
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> false;
             case AND, OR, NOT, IS_NULL, IN, CASE, COALESCE, SIGN, LEAST, GREATEST, EXTRACT -> false;
-            case LIKE, CONCAT, UPPER, LOWER, CHAR_LENGTH, LTRIM, RTRIM, REPLACE, POSITION -> false;
-            case SQRT, EXP, LN, LOG10, POWER, ROUND, DATE_TRUNC, TIMESTAMP_DIFF -> true;
+            case LIKE, UPPER, LOWER, CHAR_LENGTH, LTRIM, RTRIM, POSITION -> false;
+            case SQRT, EXP, LN, LOG10, POWER, ROUND, CONCAT, REPLACE, DATE_TRUNC, TIMESTAMP_DIFF -> true;
             case ADD, SUBTRACT, MULTIPLY ->
                 type.kind() != TypeKind.DECIMAL || canOverflowDecimal(call, arguments.get(0), arguments.get(1));
             case DIVIDE -> canFailDivision(type, arguments.get(0), arguments.get(1));

@@ -21,7 +21,6 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** The functions whose arguments are neither NULL nor errors. */
 final class StrictFunctions {
@@ -73,7 +72,8 @@ final class StrictFunctions {
                 yield values -> matcher.test((String) values[0]);
             }
             case CONCAT ->
-                values -> Arrays.stream(values).map(String.class::cast).collect(Collectors.joining());
+                values -> TextValues.joinTexts(
+                        Arrays.stream(values).map(String.class::cast).toList(), "");
             case UPPER -> values -> ((String) values[0]).toUpperCase(Locale.ROOT);
             case LOWER -> values -> ((String) values[0]).toLowerCase(Locale.ROOT);
             case CHAR_LENGTH -> values -> ((String) values[0]).codePoints().count();

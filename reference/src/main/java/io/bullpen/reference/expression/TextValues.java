@@ -2,6 +2,7 @@ package io.bullpen.reference.expression;
 
 import io.bullpen.data.EvaluationError;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** String functions. Indexes and lengths count code points. */
 final class TextValues {
+    private static final int MAX_JOINED_LENGTH = 2 << 20;
+
     private TextValues() {}
 
     /** Translates a LIKE pattern to a regular expression. {@code escape} is empty if there is no escape character. */
@@ -54,8 +57,13 @@ final class TextValues {
         return reverseText(trimLeading(reverseText(text), characters));
     }
 
-    static String replaceText(String text, String target, String replacement) {
-        return target.isEmpty() ? text : text.replace(target, replacement);
+    static Object joinTexts(List<String> parts, String separator) {
+        long length = parts.stream().mapToLong(String::length).sum() + (parts.size() - 1L) * separator.length();
+        return length > MAX_JOINED_LENGTH ? EvaluationError.OVERFLOW : String.join(separator, parts);
+    }
+
+    static Object replaceText(String text, String target, String replacement) {
+        return target.isEmpty() ? text : joinTexts(List.of(text.split(Pattern.quote(target), -1)), replacement);
     }
 
     static long findPosition(String target, String text) {

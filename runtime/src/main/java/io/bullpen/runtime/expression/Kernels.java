@@ -49,15 +49,14 @@ final class Kernels {
             case LIKE ->
                 StringKernels.createLike(new LikePattern(
                         getLiteralText(rest.getFirst()), rest.size() > 1 ? getLiteralText(rest.getLast()) : ""));
-            case CONCAT -> StringKernels.createFunction(texts -> String.join("", texts));
+            case CONCAT -> StringKernels.createFunction(StringKernels::concatenateTexts);
             case UPPER -> StringKernels.createFunction(texts -> texts[0].toUpperCase(Locale.ROOT));
             case LOWER -> StringKernels.createFunction(texts -> texts[0].toLowerCase(Locale.ROOT));
             case CHAR_LENGTH -> StringKernels.createFunction(texts -> StringKernels.countCodePoints(texts[0]));
             case LTRIM -> StringKernels.createFunction(texts -> StringKernels.trimStart(texts[0], texts[1]));
             case RTRIM -> StringKernels.createFunction(texts -> StringKernels.trimEnd(texts[0], texts[1]));
             case REPLACE ->
-                StringKernels.createFunction(
-                        texts -> texts[1].isEmpty() ? texts[0] : texts[0].replace(texts[1], texts[2]));
+                StringKernels.createFunction(texts -> StringKernels.replaceText(texts[0], texts[1], texts[2]));
             case POSITION -> StringKernels.createFunction(texts -> StringKernels.findPosition(texts[0], texts[1]));
             case SUBSTRING -> StringKernels.createSubstring();
             case EXTRACT -> TimeKernels.createExtract(getLiteralText(first));

@@ -7,6 +7,9 @@ import java.util.function.Function;
 
 /** String functions. They decode their arguments, which usually happens once per distinct value and not per row. */
 final class StringKernels {
+    /** Nested calls can lengthen a string exponentially. */
+    private static final int MAX_RESULT_LENGTH = 2 << 20;
+
     private StringKernels() {}
 
     /** Applies a function from VARCHAR arguments to a boxed value. */
@@ -43,6 +46,22 @@ final class StringKernels {
             String text = VectorRows.getString(arguments[0], row);
             result.setObject(row, text.substring(toCharIndex(text, start), toCharIndex(text, end)));
         };
+    }
+
+    static Object concatenateTexts(String[] texts) {
+        String result = String.join("", texts);
+        return result.length() > MAX_RESULT_LENGTH ? EvaluationError.OVERFLOW : result;
+    }
+
+    static Object replaceText(String text, String target, String replacement) {
+        if (target.isEmpty()) {
+            return text;
+        }
+        long length = text.length();
+        for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + target.length())) {
+            length += replacement.length() - target.length();
+        }
+        return length > MAX_RESULT_LENGTH ? EvaluationError.OVERFLOW : text.replace(target, replacement);
     }
 
     static long countCodePoints(String text) {
