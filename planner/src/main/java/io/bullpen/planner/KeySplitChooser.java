@@ -25,7 +25,7 @@ public record KeySplitChooser(int taskCount, int sampledRowCount) {
 
     private static final double MIN_LOAD_TO_STAY_SPLIT = 1.3;
     private static final double MIN_GAIN_TO_REPLACE = 1.2;
-    private static final double MAX_UNSPLIT_KEY_LOAD = 0.1;
+    private static final double MAX_UNSPLIT_KEY_LOAD = 0.04;
     private static final int MIN_SAMPLED_ROWS_PER_TASK = 80;
     private static final int NOISE_STANDARD_DEVIATIONS = 5;
 

@@ -10,17 +10,6 @@ import java.util.stream.Stream;
 
 /** The leader's view of the workers. */
 public record ClusterStatus(List<WorkerStatus> workers) {
-    /** Returns the time of a dataflow's last reported checkpoint, or {@code Long.MIN_VALUE}. */
-    public long getCheckpointNanos(int dataflowId) {
-        return workers.stream()
-                .flatMap(worker -> worker.tasks().stream())
-                .filter(task -> task.dataflowId() == dataflowId)
-                .flatMap(task -> Stream.ofNullable(task.lastCheckpoint()))
-                .mapToLong(TaskStatus.CheckpointStatus::timeNanos)
-                .max()
-                .orElse(Long.MIN_VALUE);
-    }
-
     /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */
     public List<TaskStatus> listTasks(DataflowEntry dataflow) {
         Generation generation = dataflow.generation();

@@ -62,7 +62,7 @@ public final class PlanAdapter {
 
     private List<KeySplit> chooseSplits(Catalog catalog, DataflowEntry dataflow, List<KeySplit> current) {
         Generation generation = dataflow.generation();
-        if (generation == null || !generation.active() || dataflow.error() != null) {
+        if (generation == null || !control.getStatus().isRunning(dataflow)) {
             return current;
         }
         KeySplitChooser chooser =
@@ -111,10 +111,16 @@ public final class PlanAdapter {
     static CompletableFuture<Catalog> recordVersion(
             ClusterControl control, int dataflowId, UnaryOperator<PlanChoices> change) {
         ClusterControl.Update update = (catalog, cutNanos) -> {
+            DataflowEntry dataflow = catalog.dataflows().get(dataflowId);
+            if (dataflow == null) {
+                return CompletableFuture.completedFuture(List.of());
+            }
             PlanEntry plan = catalog.getPlan(dataflowId);
             PlanChoices choices = change.apply(plan.getLatest().choices());
-            PlanEntry next =
-                    plan.withVersion(cutNanos, choices, control.getStatus().getCheckpointNanos(dataflowId));
+            PlanEntry next = plan.withVersion(
+                    cutNanos,
+                    choices,
+                    control.getStatus().findCheckpoint(dataflow).timeNanos());
             LOGGER.info(
                     "Plan version {} of dataflow {} splits {} keys",
                     next.getLatest().number(),
@@ -122,8 +128,7 @@ public final class PlanAdapter {
                     choices.keySplits().stream()
                             .mapToInt(split -> split.keys().size())
                             .sum());
-            return CompletableFuture.completedFuture(
-                    catalog.dataflows().containsKey(dataflowId) ? List.of(next) : List.of());
+            return CompletableFuture.completedFuture(List.of(next));
         };
         return control.updateCatalog(new ClusterControl.Hold.Steps(dataflow -> dataflow.id() == dataflowId), update);
     }

@@ -55,7 +55,7 @@ class HotKeyTest {
     void balancesTasksWhileTheHotKeyAndTheTaskCountChange() {
         for (String hotKey : List.of("first", "second")) {
             runFeed(hotKey, 5);
-            assertThat(listSplitKeys()).containsExactly(hotKey);
+            assertThat(listSplitKeys()).startsWith(hotKey);
 
             long[] before = readComputedRowCounts();
             runFeed(hotKey, 2);
@@ -85,7 +85,7 @@ class HotKeyTest {
         runFeed("second", 4);
 
         assertThat(readComputedRowCounts()).hasSize(24);
-        assertThat(listSplitKeys()).containsExactly("second");
+        assertThat(listSplitKeys()).startsWith("second").doesNotContain("first");
     }
 
     private void runFeed(String hotKey, int durationSeconds) {

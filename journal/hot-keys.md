@@ -1,0 +1,73 @@
+# Hot keys
+
+## Problem
+
+Under `key`, one task computed every row of a symbol. `GraphBenchmark` with `basic.sql` on 200 tasks put the busiest at
+16.4 times the mean in rows for an 8% symbol, and at 98.1 times for a 50% symbol. The goal was 1.5.
+
+All figures are single runs on shared, overloaded machines, most with 3 s of warm-up and 3 s measured. Row counts, bytes
+and heap sizes are reliable. CPU totals are not: one unsplit run was slower than its split counterpart.
+
+## Design
+
+These options were decided by reasoning. Only the chosen ones were built.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| How does a slice get the preceding state? | A chain from slice to slice needs as many message rounds as a frame spans slices. A fixed time overlap is wrong for `ROWS` frames. | Tails go to one task, which answers all slices: always two rounds. |
+| Where is state between steps? | With the last slice: checkpoints and plan changes would depend on the split. | With the owner. Snapshot and restore code did not change. |
+| Who combines tails? | The owner: 23 operators times about 140 slices per step on one task. | A task at a different offset from the owner for each operator. |
+| Which tasks get a key? | All tasks for every key: keys times tasks slices. | A key-group range in proportion to the share: fewer than keys plus tasks slices, for any task count. |
+| How is order restored? | A merge of encoded rows in the writer. | Slices ascend with the task index, and the writer already concatenates in that order. |
+| Where are split rows computed? | A second operator tree: windows would need two inputs, and errors two paths. | In the same operator, which loads a boundary and clears it after the step. |
+
+The combiner has its own copy of the state, because its stage can be steps ahead of the operator's snapshot.
+
+## Which keys to split
+
+The first threshold was a tenth of a task's fair share. It left too little margin, since unsplit keys just below it
+collide, and their shares come from about 19 samples each. Rows of the busiest task over the mean:
+
+| workload, hot share | tasks | threshold 0.1 | threshold 0.04 |
+| --- | --- | --- | --- |
+| basic, 8% | 16 / 64 / 200 | 1.22 / 1.38 / 1.28 | 1.10 / 1.11 / 1.18 |
+| basic, 50% | 16 / 64 / 200 | 1.08 / 1.23 / 1.25 | 1.17 / 1.12 / 1.12 |
+| standard, 8% | 16 / 64 / 200 | 1.22 / 1.44 / 1.49 | not run / 1.21 / 1.45 |
+| standard, 50% | 16 / 64 / 200 | 1.10 / 1.22 / 1.37 | not run |
+| real cluster, basic, 8% | 64 / 200 | 1.45 / not run | 1.20 / 1.26 |
+| real cluster, basic, 50% | 16 / 200 | 1.07 / 1.36 | not run |
+
+0.04 stayed. It doubles the combiners' time for `standard.sql` on 200 tasks, from 241 to 472 ns per event of about
+3,600, and gains little there. What causes the remaining 1.45 was not investigated.
+
+## Cost
+
+| run | ns per event, unsplit | split | busiest task, unsplit | split | heap MB, unsplit | split |
+| --- | --- | --- | --- | --- | --- | --- |
+| standard, 8 tasks, 50%, 500,000/s, 10,000 symbols | 1,246 | 1,406 | 453 | 181 | 531 | 658 |
+| standard, 16 tasks, 50% | 1,140 | 1,814 | 372 | 119 | 1,421 | 1,895 |
+| standard, 16 tasks, 8% | 1,838 | 1,550 | 187 | 103 | 1,547 | 2,099 |
+| basic, 200 tasks, 50% | 350 | 629 | 58 | 6.1 | 1,198 | 1,314 |
+
+Result checksums were equal in each pair. A split costs total CPU time and memory, so it starts only at a predicted
+imbalance of 1.4. That threshold is a judgment, not a measured break-even point.
+
+With a single symbol and `basic.sql`, the busiest task took 115, 68, 32 and 9.4 ns per event on 1, 2, 4 and 16 tasks.
+
+## Failures and wrong guesses
+
+- The added heap looked like the many exchanges before window merges, one per filter branch. One exchange per pane
+  (018ccad) lowered exchanged bytes from 33.8 to 33.1 per event and the heap from 658 to 652 MB, and added a stage.
+  It was removed in 301c564.
+- The required sample grew with the task count, but only readers sample. By arithmetic, 200 tasks on 64 partitions could
+  never have split. The sample size is now divided among the readers.
+- A cluster with 200 tasks on two cores read no row, and its coordinator lost the lead. On four cores it ran.
+
+## Open
+
+- A new hot symbol causes two or three plan versions, because the two-second sample passes through a mixture. With 8 tasks,
+  `basic.sql` at 50,000/s and a 50% symbol that changed every 15 s, one minute had 7 versions, a balance of 1.17 and a worst
+  latency of 280 ms. That latency is not measured with 300 queries.
+- With one `OVER` operator and 200 tasks, the busiest task uses twice the mean CPU time although rows are even. The combining
+  stage costs about 28 ns per event in all, so the hottest key's combiner is the likely cause. A two-level scan would divide it.
+- A bounded `RANGE` frame is never split automatically, because its row count is unknown to the planner.
