@@ -13,19 +13,19 @@ import java.util.List;
 import java.util.Map;
 
 /** One query, planned as for a cluster and run as a single task on the calling thread. */
-final class LocalDataflow {
+public final class LocalDataflow {
     static final DataFormat OUTPUT_FORMAT = DataFormat.AVRO;
 
     private final TaskGraph graph;
 
-    LocalDataflow(LogicalPlan plan, long startNanos, Map<String, ReferenceRows> referenceRows) {
+    public LocalDataflow(LogicalPlan plan, long startNanos, Map<String, ReferenceRows> referenceRows) {
         StandingQuery query = new StandingQuery(
                 0, "preview", plan, startNanos, Planner.chooseStrategy(plan, null, List.of()), OUTPUT_FORMAT, 1);
         graph = OperatorGraph.create(Planner.buildPlan(plan.findStream(), List.of(query)), referenceRows, 0, 1);
     }
 
     /** Runs every stage for {@code step}, and returns its results and errors. */
-    List<TaskGraph.OutputChunk> runStep(Step step, TaskGraph.SourceRows rows) {
+    public List<TaskGraph.OutputChunk> runStep(Step step, TaskGraph.SourceRows rows) {
         TaskGraph.StageOutput output = graph.runSourceStage(step, rows);
         List<TaskGraph.OutputChunk> chunks = new ArrayList<>(output.chunks());
         for (int stage = 1; stage < graph.getStageCount(); stage++) {
