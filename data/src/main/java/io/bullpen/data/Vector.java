@@ -97,6 +97,15 @@ public final class Vector {
         return marked;
     }
 
+    /** Returns true if one of the first {@code rowCount} rows is an error. */
+    public boolean hasErrors(int rowCount) {
+        int markBits = 0;
+        for (int row = 0; marked && row < rowCount; row++) {
+            markBits |= marks[row];
+        }
+        return markBits > NULL;
+    }
+
     /** Returns the marks for reading or writing. Afterwards {@link #hasMarks} is true. */
     public byte[] useMarks() {
         if (marks.length < words.length) {

@@ -19,6 +19,14 @@ public final class BoundColumns {
         for (int i = 0; i < readers.length; i++) {
             vectors[i] = readers[i].read();
         }
-        return vectors;
+        return vectors; }
+
+    public boolean hasErrors(int rowCount) {
+        for (Vector column : readVectors()) {
+            if (column.hasErrors(rowCount)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

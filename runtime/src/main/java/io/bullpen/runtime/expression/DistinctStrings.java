@@ -1,5 +1,7 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.runtime.state.StringInterner;
+
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
@@ -74,9 +76,12 @@ public final class DistinctStrings {
         valueIds = IntArrays.grow(valueIds, rowCount, 0);
         valueIdsByKey = IntArrays.grow(valueIdsByKey, MARK_COUNT + dictionary.size());
         long[] codes = strings.getWords();
-        byte[] marks = strings.hasMarks() ? strings.useMarks() : null;
-        for (int row = 0; row < rowCount; row++) {
-            int key = marks == null || marks[row] == Vector.PRESENT ? MARK_COUNT + (int) codes[row] : marks[row];
+        if (!strings.hasMarks() && StringInterner.tryTranslateCodes(codes, rowCount, valueIdsByKey, MARK_COUNT, valueIds)) {
+return valueIds;
+}
+for (int row = 0; row < rowCount; row++) {
+int mark = strings.getMark(row);
+int key = mark | ((MARK_COUNT + (int) codes[row]) & ((mark - 1) >> 31));
             if (valueIdsByKey[key] == 0) {
                 keysByValueId.add(key);
                 valueIdsByKey[key] = keysByValueId.size();

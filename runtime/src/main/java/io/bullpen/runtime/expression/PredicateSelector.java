@@ -25,12 +25,18 @@ final class PredicateSelector implements RowSelector {
         return new Selection(rows, count);
     }
 
-    private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
-        int count = 0;
-        for (int row = 0; row < rowCount; row++) {
-            rows[count] = row;
-            count += (int) conditions[row];
-        }
+    /** Collects 64 conditions into a bit mask at a time, so that only the selected rows cost a store. */
+private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
+int count = 0;
+for (int first = 0; first < rowCount; first += Long.SIZE) {
+long mask = 0;
+for (int row = Math.min(first + Long.SIZE, rowCount) - 1; row >= first; row--) {
+mask = 2 * mask + conditions[row];
+}
+for (; mask != 0; mask &= mask - 1) {
+rows[count++] = first + Long.numberOfTrailingZeros(mask);
+}
+}
         return count;
     }
 

@@ -21,12 +21,14 @@ public final class KeyTable {
     /** Open-addressed table of (32 hash bits, ID + 1), in which 0 is an empty slot. */
     private long[] slots = new long[INITIAL_SLOT_COUNT];
 
-    private long[] hashes = {};
+    private CodeCombinations combinations;
+private long[] hashes = {};
     private int size;
 
     public KeyTable(List<SqlType> types) {
         this.types = List.copyOf(types);
         columns = types.stream().map(KeyColumn::new).toArray(KeyColumn[]::new);
+combinations = new CodeCombinations(columns.length);
     }
 
     public int size() {
@@ -40,8 +42,11 @@ public final class KeyTable {
             internStrings(interner, keys[0], rowCount, keyIds);
         } else if (columns.length == 0 && size == 1) {
             Arrays.fill(keyIds, 0, rowCount, 0);
-        } else {
-            internRows(keys, rowCount, keyIds);
+        } else if (!CodeCombinations.canIndex(keys, rowCount)) {
+internRows(keys, rowCount, keyIds);
+} else if (!combinations.tryFindIds(keys, rowCount, keyIds)) {
+internRows(keys, rowCount, keyIds);
+combinations.storeIds(keyIds, rowCount);
         }
     }
 
@@ -86,7 +91,8 @@ public final class KeyTable {
     public void clear() {
         Arrays.setAll(columns, i -> new KeyColumn(types.get(i)));
         slots = new long[INITIAL_SLOT_COUNT];
-        size = 0;
+        combinations = new CodeCombinations(columns.length);
+size = 0;
     }
 
     public long getRetainedBytes() {

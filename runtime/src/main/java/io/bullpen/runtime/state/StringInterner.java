@@ -1,4 +1,5 @@
 package io.bullpen.runtime.state;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
@@ -34,17 +35,28 @@ public final class StringInterner {
             cachedSource = source;
             cachedCodes = new int[0];
         }
-        long[] words = strings.getWords();
-        byte[] marks = strings.hasMarks() ? strings.useMarks() : null;
+        cachedCodes = IntArrays.grow(cachedCodes, source.size());
+long[] words = strings.getWords();
+        if (!strings.hasMarks() && tryTranslateCodes(words, rowCount, cachedCodes, 0, codes)) {
+return;
+}
+for (int row = 0; row < rowCount; row++) {
+byte mark = strings.getMark(row);
+codes[row] = mark == Vector.PRESENT ? internCode(source, (int) words[row]) : internMark(mark);
+}
+}
+
+    /**
+     * Writes {@code entries[firstEntry + code] - 1} for each code to {@code ids}, and returns false if one of those
+     * entries is 0. Handling that case in another loop keeps this one free of calls and branches.
+     */
+    public static boolean tryTranslateCodes(long[] codes, int rowCount, int[] entries, int firstEntry, int[] ids) {
+        int signBits = 0;
         for (int row = 0; row < rowCount; row++) {
-            if (marks != null && marks[row] != Vector.PRESENT) {
-                codes[row] = internMark(marks[row]);
-            } else {
-                int sourceCode = (int) words[row];
-                int cached = sourceCode < cachedCodes.length ? cachedCodes[sourceCode] : 0;
-                codes[row] = cached != 0 ? cached - 1 : internUncached(source, sourceCode);
-            }
+            ids[row] = entries[firstEntry + (int) codes[row]] - 1;
+            signBits |= ids[row];
         }
+        return signBits >= 0;
     }
 
     public long getRetainedBytes() {
@@ -53,13 +65,11 @@ public final class StringInterner {
                 + (long) cachedCodes.length * Integer.BYTES;
     }
 
-    private int internUncached(StringDictionary source, int sourceCode) {
-        if (sourceCode >= cachedCodes.length) {
-            cachedCodes = Arrays.copyOf(cachedCodes, Math.max(sourceCode + 1, cachedCodes.length * 2));
-        }
-        int code = dictionary.intern(source, sourceCode);
-        cachedCodes[sourceCode] = code + 1;
-        return code;
+    private int internCode(StringDictionary source, int sourceCode) {
+if (cachedCodes[sourceCode] == 0) {
+cachedCodes[sourceCode] = dictionary.intern(source, sourceCode) + 1;
+}
+return cachedCodes[sourceCode] - 1;
     }
 
     private int internMark(byte mark) {

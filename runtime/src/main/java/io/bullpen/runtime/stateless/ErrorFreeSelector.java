@@ -25,13 +25,12 @@ public final class ErrorFreeSelector implements RowSelector {
 
     @Override
     public Selection selectRows(int rowCount) {
-        Vector[] columns = checkedColumns.readVectors();
-        if (!containsError(columns, rowCount)) {
+        if (!checkedColumns.hasErrors(rowCount)) {
             return new Selection(rows, rowCount);
         }
         rows = IntArrays.grow(rows, rowCount, 0);
         mergedMarks.reset(rowCount);
-        VectorRows.mergeMarks(columns, rowCount, mergedMarks);
+        VectorRows.mergeMarks(checkedColumns.readVectors(), rowCount, mergedMarks);
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
             byte mark = mergedMarks.getMark(row);
@@ -44,16 +43,5 @@ public final class ErrorFreeSelector implements RowSelector {
         return new Selection(rows, count);
     }
 
-    private static boolean containsError(Vector[] columns, int rowCount) {
-        int markBits = 0;
-        for (Vector column : columns) {
-            if (column.hasMarks()) {
-                byte[] marks = column.useMarks();
-                for (int row = 0; row < rowCount; row++) {
-                    markBits |= marks[row];
-                }
-            }
-        }
-        return markBits > Vector.NULL;
-    }
+    
 }

@@ -51,15 +51,14 @@ final class Pane {
 
     /** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
     void getOrCreateGroups(int[] keyIds, int rowCount, int[] groups) {
-        for (int row = 0; row < rowCount; row++) {
-            groups[row] = findGroup(keyIds[row]);
-        }
-        for (int row = 0; row < rowCount; row++) {
-            if (groups[row] == AggregateTable.EMPTY_GROUP) {
-                groups[row] = getOrCreateGroup(keyIds[row]);
-            }
-        }
-    }
+        int[] dense = denseGroups;
+for (int row = 0; row < rowCount; row++) {
+groups[row] = keyIds[row] < dense.length ? dense[keyIds[row]] : AggregateTable.EMPTY_GROUP;
+}
+for (int row = findEmpty(groups, 0, rowCount); row < rowCount; row = findEmpty(groups, row + 1, rowCount)) {
+groups[row] = getOrCreateGroup(keyIds[row]);
+}
+}
 
     void renumberKeys(IntUnaryOperator newKeyIds) {
         for (GroupBatch batch : batches) {
@@ -80,7 +79,15 @@ final class Pane {
         return (long) denseGroups.length * Integer.BYTES + groupCount * BYTES_PER_GROUP;
     }
 
-    private int createGroup(int keyId) {
+    private static int findEmpty(int[] groups, int start, int end) {
+int row = start;
+while (row < end && groups[row] != AggregateTable.EMPTY_GROUP) {
+row++;
+}
+return row;
+}
+
+private int createGroup(int keyId) {
         if (groupCount++ % GroupBatch.CAPACITY == 0) {
             batches.add(new GroupBatch());
         }
