@@ -7,7 +7,7 @@ import io.bullpen.data.Vector;
  * Upper bounds of the absolute values in a batch; decimals count as their unscaled values. Propagating them through an
  * expression once per batch replaces an overflow test per row and operation.
  */
-final class MagnitudeBounds {
+public final class MagnitudeBounds {
     /** The bound of a value that may have overflowed, and of everything computed from it. */
     static final double UNBOUNDED = Double.NaN;
 
@@ -43,7 +43,7 @@ final class MagnitudeBounds {
     }
 
     /** Returns at most twice the largest magnitude. */
-    private static double computeIntegerBound(long[] words, int rowCount) {
+    public static double computeIntegerBound(long[] words, int rowCount) {
         long bits = 0;
         for (int row = 0; row < rowCount; row++) {
             bits |= words[row] ^ (words[row] >> 63);

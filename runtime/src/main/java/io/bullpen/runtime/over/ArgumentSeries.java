@@ -154,13 +154,14 @@ final class ArgumentSeries {
 
     private void createColumns() {
         FrameBounds.Buffers buffers = new FrameBounds.Buffers();
+PrefixAggregates aggregates = new PrefixAggregates(values);
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
             OverCall call = started.call();
             CallStart start = starts.computeIfAbsent("$start" + started.startNanos(), _ -> new CallStart(runs));
             FrameBounds bounds = new FrameBounds(call.frame(), values, times, start, buffers);
             Computation computation = new Computation(call.aggregate().function(), call.frame());
-            FrameColumn column = new FrameColumn(call, values, bounds, earliestColumns.get(computation));
+            FrameColumn column = new FrameColumn(call, values, aggregates, bounds, earliestColumns.get(computation));
             columns.add(column);
             if (!bounds.isUnbounded()) {
                 earliestColumns.putIfAbsent(computation, column);

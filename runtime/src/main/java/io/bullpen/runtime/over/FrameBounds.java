@@ -35,7 +35,11 @@ final class FrameBounds {
         return frame.preceding() == Frame.UNBOUNDED;
     }
 
-    /** Returns an upper bound on the rows in any bounded frame so far. */
+    Frame getFrame() {
+return frame;
+}
+
+/** Returns an upper bound on the rows in any bounded frame so far. */
     long getMaxFrameRows() {
         return range != null ? range.getMaxFrameRows() : frame.preceding() + 1;
     }
@@ -48,19 +52,25 @@ final class FrameBounds {
     /** Returns the first position of each row's bounded frame, in an array that the next call overwrites. */
     int[] computeStarts() {
         buffers.starts = IntArrays.grow(buffers.starts, runs.rowCount);
-        buffers.firstVisible = IntArrays.grow(buffers.firstVisible, runs.runCount);
         int[] starts = buffers.starts;
-        int[] firstVisible = buffers.firstVisible;
-        for (int run = 0; run < runs.runCount; run++) {
-            firstVisible[run] = getFirstVisible(run);
-        }
+int[] firstVisible = computeFirstVisible();
         for (int row = 0; row < runs.rowCount; row++) {
             starts[row] = Math.max(getNominalStart(row), firstVisible[runs.runsByRow[row]]);
         }
         return starts;
     }
 
-    /** Returns the first position of the bounded frame of the first row of {@code run}. */
+    /** Returns the first position that the call sees for each run, in an array that the next call overwrites. */
+int[] computeFirstVisible() {
+buffers.firstVisible = IntArrays.grow(buffers.firstVisible, runs.runCount);
+int[] firstVisible = buffers.firstVisible;
+for (int run = 0; run < runs.runCount; run++) {
+firstVisible[run] = getFirstVisible(run);
+}
+return firstVisible;
+}
+
+/** Returns the first position of the bounded frame of the first row of {@code run}. */
     int getFirstStart(int run) {
         return Math.max(getNominalStart(runs.runStarts[run]), getFirstVisible(run));
     }

@@ -24,12 +24,12 @@ final class FrameColumn implements ColumnReader {
 
     private @Nullable Vector current;
 
-    FrameColumn(OverCall call, ArgumentValues values, FrameBounds bounds, @Nullable FrameColumn earliest) {
+    FrameColumn(OverCall call, ArgumentValues values, PrefixAggregates aggregates, FrameBounds bounds, @Nullable FrameColumn earliest) {
         this.call = call;
         this.values = values;
         this.bounds = bounds;
         this.earliest = earliest;
-        aggregates = new PrefixAggregates(values);
+        this.aggregates = aggregates;
         accumulators = new AccumulatorTable(call, values);
         result = values.createVector(call.aggregate().type());
     }
@@ -69,13 +69,12 @@ final class FrameColumn implements ColumnReader {
             accumulateRuns();
             return result;
         }
-        int[] starts = bounds.computeStarts();
         switch (call.aggregate().function()) {
-            case COUNT -> aggregates.computeCounts(starts, bounds.getEnds(), result);
-            case SUM -> aggregates.computeSums(starts, bounds.getEnds(), result);
-            case AVG -> aggregates.computeAverages(starts, bounds.getEnds(), result);
-            case LAG -> loadFirstValues(starts, call.frame().preceding());
-            default -> loadFirstValues(starts, 0);
+case COUNT -> aggregates.countValues(bounds, result.getWords());
+case SUM -> aggregates.computeSums(bounds, result);
+case AVG -> aggregates.computeAverages(bounds, result);
+case LAG -> loadFirstValues(bounds.computeStarts(), call.frame().preceding());
+default -> loadFirstValues(bounds.computeStarts(), 0);
         }
         return result;
     }

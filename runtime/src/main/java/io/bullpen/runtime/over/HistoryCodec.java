@@ -36,9 +36,9 @@ final class HistoryCodec {
                 int size = history.getKeySize(keyId);
                 target.writeVarint(size);
                 chunk.ensureCapacity(rowCount + size);
-                for (int distance = changes.countNewRows(next, size); distance > 0; distance--) {
-                    history.loadValue(keyId, distance, chunk, rowCount++);
-                }
+                int newRowCount = changes.countNewRows(next, size);
+history.loadValues(keyId, newRowCount, chunk, rowCount);
+rowCount += newRowCount;
             }
             if (history.hasValues()) {
                 VectorCodec.writeRows(target, chunk, rowIndexes.listRows(0, rowCount), rowCount);

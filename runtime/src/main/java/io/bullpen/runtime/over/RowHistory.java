@@ -1,5 +1,9 @@
 package io.bullpen.runtime.over;
 
+import java.util.Arrays;
+
+import java.util.function.IntUnaryOperator;
+
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -32,12 +36,13 @@ final class RowHistory {
     private int[] keyHeaders = {};
     private int[] runHeaders = {};
     private long[] runEntries = {};
-    private long magnitudeBits;
+    private long maxMagnitude;
 
     RowHistory(KeyRuns runs, int maxSize) {
         this.runs = runs;
         this.maxSize = maxSize;
         pool = new RingPool(maxSize + 1);
+highWords.widenEntries();
     }
 
     /** Copies the headers of the block's keys in a loop of its own, in which the cache misses overlap. */
@@ -58,14 +63,17 @@ final class RowHistory {
         long[] source = values.getWords();
         long[] sums = stageLane(words, rowCount);
         long sum = 0;
-        long magnitudes = magnitudeBits;
+        long magnitude = maxMagnitude;
         for (int row = 0; row < rowCount; row++) {
             long word = source[row] & ((values.getMark(row) - 1L) >> 63);
-            magnitudes |= word ^ (word >> 63);
+            magnitude = Math.max(magnitude, word ^ (word >> 63));
             sum += word;
             sums[row + 1] = sum;
         }
-        magnitudeBits = magnitudes;
+        maxMagnitude = magnitude;
+if (!words.isWide() && magnitude >= Integer.MAX_VALUE / Math.max(maxSize, 1)) {
+widenWords();
+}
         if (values.hasMarks() || nulls.isActive()) {
             long[] counts = stageLane(nulls, rowCount);
             for (int row = 0; row < rowCount; row++) {
@@ -100,14 +108,39 @@ final class RowHistory {
 
     /** Returns true if the sum of any {@code rowCount} of the values so far fits a word. */
     boolean canSumInWord(long rowCount) {
-        return !highWords.isActive() && magnitudeBits < Long.MAX_VALUE / rowCount;
+        return !highWords.isActive() && maxMagnitude < Long.MAX_VALUE / rowCount;
     }
 
     void sumWords(int[] starts, int[] ends, long[] target) {
         sumFrames(words, starts, ends, target);
     }
 
-    /** Requires {@link #hasNulls}. */
+    /**
+ * Sums and counts each row and the {@code preceding} rows before it, from the position {@code firstVisible[run]}
+ * onward. Only the first {@code preceding} rows of a run need its ring.
+ */
+void sumTrailingRows(int preceding, int[] firstVisible, long[] target, long[] counts) {
+loadRunEntries(words, run -> Math.max(runs.runStarts[run] - preceding, firstVisible[run]));
+long[] sums = words.blockSums;
+subtractShifted(sums, preceding, runs.rowCount, target);
+Arrays.fill(counts, 0, runs.rowCount, preceding + 1L);
+for (int run = 0; run < runs.runCount; run++) {
+int row = runs.runStarts[run];
+int end = row + Math.min(runs.runStarts[run + 1] - row, preceding + 1);
+int visibleCount = row - firstVisible[run];
+long headEntry = runEntries[2 * run];
+long sumBeforeRun = sums[row];
+int index = 0;
+do {
+int distance = Math.min(preceding - index, visibleCount);
+long ringSum = words.subtractFrom(headEntry, getAddress(runHeaders, run * HEADER_INTS, distance));
+target[row] = sums[row + 1] - sumBeforeRun + ringSum;
+counts[row] = (long) distance + ++index;
+} while (++row < end);
+}
+}
+
+/** Requires {@link #hasNulls}. */
     void countNulls(int[] starts, int[] ends, long[] target) {
         sumFrames(nulls, starts, ends, target);
     }
@@ -121,7 +154,24 @@ final class RowHistory {
         target.setMark(row, (byte) nulls.subtractEntries(after, before));
     }
 
-    /** Appends the staged rows {@code [start, end)} to a key, and keeps at most its last {@code retainedCount}. */
+    /** Writes the last {@code count} values of a key, oldest first, to unmarked rows from {@code firstRow} onward. */
+void loadValues(int keyId, int count, Vector target, int firstRow) {
+if (!hasValues() || activeLanes.length > 1) {
+for (int i = 0; i < count; i++) {
+loadValue(keyId, count - i, target, firstRow + i);
+}
+return;
+}
+long[] values = target.getWords();
+int before = getAddress(keyHeaders, keyId * HEADER_INTS, count);
+for (int i = 0; i < count; i++) {
+int after = getAddress(keyHeaders, keyId * HEADER_INTS, count - i - 1);
+values[firstRow + i] = words.subtractFrom(words.getEntry(after), before);
+before = after;
+}
+}
+
+/** Appends the staged rows {@code [start, end)} to a key, and keeps at most its last {@code retainedCount}. */
     void appendRows(int keyId, int start, int end, int retainedCount) {
         int header = keyId * HEADER_INTS;
         int size = Math.min(keyHeaders[header + SIZE] + end - start, Math.min(retainedCount, maxSize));
@@ -164,13 +214,13 @@ final class RowHistory {
      * Loads the newest entry of each run's ring, and prefetches the entry at which its first frame starts. The loop that
      * loads is kept as short as possible, so that the processor has many cache misses in flight.
      */
-    private void loadRunEntries(PrefixLane lane, int[] starts) {
+    private void loadRunEntries(PrefixLane lane, IntUnaryOperator firstStartByRun) {
         int entryCount = 2 * runs.runCount;
         runEntries = LongArrays.grow(runEntries, entryCount);
         for (int run = 0; run < runs.runCount; run++) {
             int runStart = runs.runStarts[run];
             runEntries[2 * run] = getAddress(runHeaders, run * HEADER_INTS, 0);
-            runEntries[2 * run + 1] = getAddress(runHeaders, run * HEADER_INTS, runStart - starts[runStart]);
+            runEntries[2 * run + 1] = getAddress(runHeaders, run * HEADER_INTS, runStart - firstStartByRun.applyAsInt(run));
         }
         for (int i = 0; i < entryCount; i++) {
             runEntries[i] = lane.getEntry((int) runEntries[i]);
@@ -179,18 +229,39 @@ final class RowHistory {
 
     /** Adds a frame's part in the block to its part in the ring, with no branch on the lengths of runs. */
     private void sumFrames(PrefixLane lane, int[] starts, int[] ends, long[] target) {
-        loadRunEntries(lane, starts);
+        loadRunEntries(lane, run -> starts[runs.runStarts[run]]);
         long[] sums = lane.blockSums;
         for (int row = 0; row < runs.rowCount; row++) {
             int run = runs.runsByRow[row];
             int blockStart = Math.max(starts[row], runs.runStarts[run]);
-            long ringSum = runEntries[2 * run]
-                    - lane.getEntry(getAddress(runHeaders, run * HEADER_INTS, blockStart - starts[row]));
+            long ringSum = lane.subtractFrom(runEntries[2 * run], getAddress(runHeaders, run * HEADER_INTS, blockStart - starts[row]));
             target[row] = sums[ends[row]] - sums[blockStart] + ringSum;
         }
     }
 
-    private long[] stageLane(PrefixLane lane, int rowCount) {
+    /** Sums frames as if the block were one run. The copy aligns the operands, so that the loop is vectorized. */
+private static void subtractShifted(long[] sums, int preceding, int rowCount, long[] target) {
+if (preceding < rowCount) {
+System.arraycopy(sums, 0, target, preceding, rowCount - preceding);
+}
+for (int row = preceding; row < rowCount; row++) {
+target[row] = sums[row + 1] - target[row];
+}
+}
+
+/** Makes each entry relative to the newest of its ring, from which it differs by less than 2^31. */
+private void widenWords() {
+words.widenEntries();
+for (int header = 0; header + HEADER_INTS <= keyHeaders.length; header += HEADER_INTS) {
+long headEntry = words.getEntry(getAddress(keyHeaders, header, 0));
+for (int distance = 0; distance <= keyHeaders[header + SIZE]; distance++) {
+int address = getAddress(keyHeaders, header, distance);
+words.setEntry(address, (int) (words.getEntry(address) - headEntry));
+}
+}
+}
+
+private long[] stageLane(PrefixLane lane, int rowCount) {
         if (!lane.isActive()) {
             lane.ensureAddresses(pool.getAddressLimit());
             activeLanes = Stream.of(words, nulls, highWords)
