@@ -41,6 +41,7 @@ final class GraphBuilder {
     private final RowCounter computedRows = new RowCounter();
     private final GraphProfiler profiler = new GraphProfiler();
     private final List<OutputBuffers> outputs = new ArrayList<>();
+    private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
@@ -131,9 +132,8 @@ final class GraphBuilder {
             pathsByQuery.put(result.query().id(), path);
             profiler.addNode(node, input, () -> 0);
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
-            input.getScope()
-                    .addConsumer(
-                            new ResultOutput(result, input, bindErrorListener(node, input, result.columns()), buffers));
+            var unshared = new ResultOutput(result, input, bindErrorListener(node, input, result.columns()), buffers);
+            input.getScope().addConsumer(outputSharing.shareOutput(node, result, buffers, unshared));
             return;
         }
         NodeOutput output = input.deriveOutput(node.operator());
@@ -173,7 +173,9 @@ final class GraphBuilder {
         return switch (node.operator()) {
             case PhysicalOperator.Filter(Expression predicate) -> {
                 RowErrorListener listener = bindErrorListener(node, input, List.of(predicate));
-                yield new FilterOperator(scope, scope.bindPredicate(predicate, listener), downstream);
+                var filter = new FilterOperator(scope, scope.bindPredicate(predicate, listener), downstream);
+                outputSharing.addFilter(node, input, filter);
+                yield filter;
             }
             case PhysicalOperator.ErrorFilter(List<Expression> checked) -> {
                 RowErrorListener listener = bindErrorListener(node, input, checked);

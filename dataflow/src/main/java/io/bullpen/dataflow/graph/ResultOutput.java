@@ -20,8 +20,7 @@ import java.util.stream.IntStream;
 
 /** Runs {@link PhysicalOperator.Output}: encodes each result row without an error into the buffer of its partition. */
 final class ResultOutput implements BatchConsumer {
-    private static final int[] ALL_ROWS =
-            IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
+    
 
     private final int partitionCount;
     private final BoundColumns keys;
@@ -54,7 +53,7 @@ final class ResultOutput implements BatchConsumer {
     public void acceptBatch(int rowCount) {
         RowSelector.Selection selection = errorFreeRows.selectRows(rowCount);
         int count = selection.count();
-        int[] rows = count == rowCount ? ALL_ROWS : selection.rows();
+        int[] rows = selection.listRows(rowCount);
         ByteWriter[] writers = buffers.openWriters();
         if (partitionCount == 1) {
             buffers.addRowCount(0, count);

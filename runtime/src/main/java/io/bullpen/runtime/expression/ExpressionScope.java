@@ -97,12 +97,12 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
                 expression, _ -> cachePerBatch(() -> MagnitudeBounds.computeBound(reader.read(), rowCount))::get);
     }
 
-    int getRowCount() {
+    public int getRowCount() {
         return rowCount;
     }
 
     /** Returns a supplier that runs {@code computation} at most once per batch. */
-    <T> Supplier<T> cachePerBatch(Supplier<T> computation) {
+    public <T> Supplier<T> cachePerBatch(Supplier<T> computation) {
         return new Supplier<>() {
             private long cachedBatchNumber;
             private @Nullable T value;

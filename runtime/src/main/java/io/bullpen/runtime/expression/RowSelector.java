@@ -1,5 +1,8 @@
 package io.bullpen.runtime.expression;
 
+import java.util.stream.IntStream;
+import io.bullpen.data.Vector;
+
 /** Decides which rows of a batch pass a filter. */
 @FunctionalInterface
 public interface RowSelector {
@@ -10,5 +13,12 @@ public interface RowSelector {
      * The first {@code count} elements of {@code rows} are ascending row indexes. They are unspecified if every row of
      * the batch is selected.
      */
-    record Selection(int[] rows, int count) {}
+    record Selection(int[] rows, int count) {
+private static final int[] ALL_ROWS = IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
+
+/** Returns the indexes of the selected rows, also if they are all {@code batchRowCount} rows. */
+public int[] listRows(int batchRowCount) {
+return count == batchRowCount ? ALL_ROWS : rows;
+}
+}
 }

@@ -41,7 +41,12 @@ public final class FilterOperator implements Operator {
         };
     }
 
-    int getSelectedCount() {
+    /** Returns the input index of each row of the current output batch. */
+public int[] getSelectedRows() {
+return selection.listRows(inputRowCount);
+}
+
+int getSelectedCount() {
         return selection.count();
     }
 
