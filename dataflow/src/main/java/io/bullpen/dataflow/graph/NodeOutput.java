@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.function.Function;
+
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -22,11 +24,11 @@ final class NodeOutput {
     private final ExpressionScope scope;
     private @Nullable InputBinder source;
 
-    private NodeOutput(int stageIndex, ColumnLineage lineage, List<Expression> precomputed) {
+    private NodeOutput(int stageIndex, ColumnLineage lineage, Function<InputBinder, ExpressionScope> scopeFactory) {
 
         this.stageIndex = stageIndex;
         this.lineage = lineage;
-        scope = new ExpressionScope(this::bindSource, precomputed);
+        scope = scopeFactory.apply(this::bindSource);
     }
 
     static NodeOutput ofScan(StreamTable table) {
@@ -34,20 +36,20 @@ final class NodeOutput {
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
         ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
-        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), List.of());
+        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), binder -> new ExpressionScope(binder, List.of()));
     }
 
     /** Returns the output of an {@code operator} that consumes these rows. */
     NodeOutput deriveOutput(PhysicalOperator operator) {
-        return new NodeOutput(
-                operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
-                lineage.deriveAfter(operator),
-                operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of());
+        List<Expression> precomputed = operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of();
+return new NodeOutput(
+operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
+                lineage.deriveAfter(operator), binder -> scope.deriveScope(binder, precomputed));
     }
 
     /** Returns an output with the same columns, whose consumers run {@code stageOffset} stages later. */
     NodeOutput deriveCopy(int stageOffset) {
-        return new NodeOutput(stageIndex + stageOffset, lineage, List.of());
+        return new NodeOutput(stageIndex + stageOffset, lineage, binder -> scope.deriveScope(binder, List.of()));
     }
 
     /** Sets what resolves the node's columns, before any consumer binds one. */

@@ -24,7 +24,7 @@ public final class DistinctStrings {
     private final ColumnReader column;
     private final Supplier<int[]> batchValueIds;
     private final Vector newValues = new Vector(SqlType.VARCHAR);
-    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, List.of(), false);
+    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, List.of(), false, new VectorPool());
     /** A key is a mark, or a dictionary code plus {@link #MARK_COUNT}. */
     private final IntArrayList keysByValueId = new IntArrayList();
     /** Holds the ID plus 1, or 0 for a key that has not occurred. */

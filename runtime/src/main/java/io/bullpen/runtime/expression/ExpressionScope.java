@@ -26,6 +26,8 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     private final InputBinder source;
     private final Collection<Expression> precomputed;
     private final boolean cachesStrings;
+private final VectorPool pool;
+private final VectorPool.Borrower borrower;
     private final List<BatchConsumer> consumers = new ArrayList<>();
     private final Map<Expression, ColumnReader> readers = new HashMap<>();
     private final Map<Expression, DoubleSupplier> magnitudeBounds = new HashMap<>();
@@ -36,14 +38,25 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
 
     /** Creates a scope in which {@code source} resolves the columns and the calls in {@code precomputed}. */
     public ExpressionScope(InputBinder source, Collection<Expression> precomputed) {
-        this(source, precomputed, true);
+        this(source, precomputed, true, new VectorPool());
     }
 
-    ExpressionScope(InputBinder source, Collection<Expression> precomputed, boolean cachesStrings) {
+    ExpressionScope(InputBinder source, Collection<Expression> precomputed, boolean cachesStrings, VectorPool pool) {
         this.source = source;
         this.precomputed = precomputed;
         this.cachesStrings = cachesStrings;
-    }
+this.pool = pool;
+borrower = pool.createBorrower();
+}
+
+/** Returns the scope of another operator of the same task, which shares the {@link VectorPool}. */
+public ExpressionScope deriveScope(InputBinder otherSource, Collection<Expression> otherPrecomputed) {
+return new ExpressionScope(otherSource, otherPrecomputed, cachesStrings, pool);
+}
+
+public VectorPool getPool() {
+return pool;
+}
 
     public void addConsumer(BatchConsumer consumer) {
         consumers.add(consumer);
@@ -55,7 +68,8 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
         batchNumber++;
         for (BatchConsumer consumer : consumers) {
             consumer.acceptBatch(rowCount);
-        }
+}
+borrower.returnVectors();
     }
 
     @Override
@@ -132,7 +146,7 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
             return new CachedStringExpression(this, bindDistinctStrings(column), call);
         }
         ColumnReader general = new KernelReader(this, call);
-        return Fusion.isFusible(call) ? new FusedExpression(this, call, general) : general;
+        return Fusion.isFusible(call) ? new FusedExpression(this, call, general, borrower.bindVector(call.type())) : general;
     }
 
     private @Nullable ColumnReference findOnlyStringColumn(Expression expression) {

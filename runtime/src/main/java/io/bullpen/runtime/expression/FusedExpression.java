@@ -1,5 +1,7 @@
 package io.bullpen.runtime.expression;
 
+import java.util.function.Supplier;
+
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.runtime.BoundColumns;
@@ -13,17 +15,17 @@ final class FusedExpression implements ColumnReader {
     private final BoundColumns inputs;
     private final long[][] inputWords;
     private final ColumnReader fallback;
-    private final Vector result;
+    private final Supplier<Vector> resultSupplier;
     /** Generated on first use, because most subexpressions are bound only for the sake of a fallback. */
     private @Nullable WordLoop loop;
 
-    FusedExpression(ExpressionScope scope, Call call, ColumnReader fallback) {
+    FusedExpression(ExpressionScope scope, Call call, ColumnReader fallback, Supplier<Vector> resultSupplier) {
         this.scope = scope;
         this.fallback = fallback;
         program = Fusion.translate(scope, call);
         inputs = new BoundColumns(program.inputs(), scope);
         inputWords = new long[program.inputs().size()][];
-        result = new Vector(call.type());
+        this.resultSupplier = resultSupplier;
     }
 
     @Override
@@ -42,7 +44,8 @@ final class FusedExpression implements ColumnReader {
             loop = LoopGenerator.getLoop(program.shape());
         }
         int rowCount = scope.getRowCount();
-        result.reset(rowCount);
+        Vector result = resultSupplier.get();
+result.reset(rowCount);
         loop.computeRows(inputWords, program.parameters(), result.getWords(), rowCount);
         VectorRows.mergeMarks(columns, rowCount, result);
         return result;

@@ -1,5 +1,9 @@
 package io.bullpen.runtime.stateless;
 
+import io.bullpen.runtime.expression.ExpressionScope;
+import java.util.function.Supplier;
+import io.bullpen.runtime.expression.VectorPool;
+
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -12,15 +16,17 @@ import io.bullpen.runtime.expression.RowSelector;
 /** Passes on the rows that a selector chooses. Nothing downstream runs for a batch in which it chooses none. */
 public final class FilterOperator implements Operator {
     private final InputBinder input;
-    private final RowSelector selector;
+    private final VectorPool.Borrower borrower;
+private final RowSelector selector;
     private final BatchConsumer downstream;
     private RowSelector.Selection selection = new RowSelector.Selection(new int[0], 0);
     private int inputRowCount;
 
-    public FilterOperator(InputBinder input, RowSelector selector, BatchConsumer downstream) {
+    public FilterOperator(ExpressionScope input, RowSelector selector, BatchConsumer downstream) {
         this.input = input;
         this.selector = selector;
         this.downstream = downstream;
+borrower = input.getPool().createBorrower();
     }
 
     @Override
@@ -31,12 +37,13 @@ public final class FilterOperator implements Operator {
     /** Returns the selected rows of an expression that is evaluated over the input. Each read copies them again. */
     public ColumnReader bindSelected(Expression expression) {
         ColumnReader reader = input.bind(expression);
-        Vector selected = new Vector(expression.type());
+        Supplier<Vector> target = borrower.bindVector(expression.type());
         return () -> {
             if (selection.count() == inputRowCount) {
                 return reader.read();
             }
-            selected.gather(reader.read(), selection.rows(), selection.count());
+            Vector selected = target.get();
+selected.gather(reader.read(), selection.rows(), selection.count());
             return selected;
         };
     }
@@ -56,6 +63,7 @@ int getSelectedCount() {
         selection = selector.selectRows(rowCount);
         if (selection.count() > 0) {
             downstream.acceptBatch(selection.count());
+borrower.returnVectors();
         }
     }
 }
