@@ -28,7 +28,11 @@ public final class VectorCodec {
         target.writeByte((source.hasMarks() ? MARKED : 0) | (source.isWide() ? WIDE : 0));
         StringDictionary dictionary = findDictionary(source);
         long[] words = source.getWords();
-        long previous = 0;
+        if (dictionary == null && source.isPlain()) {
+writeWords(target, words, rows, rowCount);
+return;
+}
+long previous = 0;
         for (int i = 0; i < rowCount; i++) {
             int row = rows[i];
             if (source.hasMarks()) {
@@ -71,7 +75,19 @@ public final class VectorCodec {
         }
     }
 
-    private static @Nullable StringDictionary findDictionary(Vector vector) {
+    private static void writeWords(ByteWriter target, long[] words, int[] rows, int rowCount) {
+byte[] bytes = target.reserve(Math.multiplyExact(rowCount, ByteWriter.MAX_VARINT_BYTES));
+int index = target.getLength();
+long previous = 0;
+for (int i = 0; i < rowCount; i++) {
+long word = words[rows[i]];
+index = ByteWriter.putPaddedVarint(bytes, index, word - previous);
+previous = word;
+}
+target.setLength(index);
+}
+
+private static @Nullable StringDictionary findDictionary(Vector vector) {
         return vector.getType().kind() == TypeKind.VARCHAR ? vector.getDictionary() : null;
     }
 }

@@ -12,7 +12,10 @@ final class BatchAdder {
     /** Keeps a loop small enough for the JIT compiler to inline every call. */
     private static final int MAX_UPDATES_PER_LOOP = 12;
 
-    private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
+    /** From this mean number of adjacent rows per group, a loop per run and accumulator costs less than the row loop. */
+private static final int MIN_RUN_LENGTH = 16;
+
+private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
 
     private final GroupStore store;
     private final InputKind kind;
@@ -36,12 +39,13 @@ final class BatchAdder {
     /** Adds row i to {@code groups[i]}. {@code inputReader} returns the vectors for the accumulator at an index. */
     void addBatch(IntFunction<Vector[]> inputReader, int[] groups, int rowCount) {
         Arrays.setAll(inputs, inputReader);
-        if (!passes.isEmpty()) {
-            store.prefetchGroups(groups, rowCount);
-        }
-        for (Pass pass : passes) {
-            pass.addRows(groups, rowCount);
-        }
+        boolean longRuns = kind == InputKind.VALUES && countRuns(groups, rowCount) * MIN_RUN_LENGTH <= rowCount;
+if (!passes.isEmpty() && !longRuns) {
+store.prefetchGroups(groups, rowCount);
+}
+for (Pass pass : passes) {
+pass.addRows(groups, rowCount, longRuns);
+}
         for (int i = 0; i < inputs.length; i++) {
             switch (kind) {
                 case VALUES -> accumulators.get(i).addValues(inputs[i], groups, rowCount);
@@ -50,7 +54,15 @@ final class BatchAdder {
         }
     }
 
-    /** The accumulators that share one loop, and the reused arguments of that loop. */
+    private static int countRuns(int[] groups, int rowCount) {
+int runCount = 1;
+for (int row = 1; row < rowCount; row++) {
+runCount += -(groups[row] ^ groups[row - 1]) >>> 31;
+}
+return runCount;
+}
+
+/** The accumulators that share one loop, and the reused arguments of that loop. */
     private final class Pass {
         private final List<Integer> indexes;
         private final Accumulator[] members;
@@ -73,8 +85,8 @@ final class BatchAdder {
             markedLoop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(updates, store.getStride(), true));
         }
 
-        void addRows(int[] groups, int rowCount) {
-            UpdateLoop loop = plainLoop;
+        void addRows(int[] groups, int rowCount, boolean longRuns) {
+boolean anyMarked = false;
             for (int i = 0; i < members.length; i++) {
                 Vector[] vectors = inputs[indexes.get(i)];
                 for (int input = 0; input < words[i].length; input++) {
@@ -82,9 +94,24 @@ final class BatchAdder {
                 }
                 boolean marked = vectors.length > 0 && vectors[0].hasMarks();
                 marks[i] = marked ? vectors[0].useMarks() : ALL_PRESENT;
-                loop = marked ? markedLoop : loop;
-            }
-            loop.addRows(members, words, marks, store.getWords(), groups, rowCount);
-        }
+                anyMarked |= marked;
+}
+if (longRuns && !anyMarked) {
+addRuns(groups, rowCount);
+} else {
+(anyMarked ? markedLoop : plainLoop).addRows(members, words, marks, store.getWords(), groups, rowCount);
+}
+}
+
+private void addRuns(int[] groups, int rowCount) {
+for (int start = 0, end = 0; start < rowCount; start = end) {
+while (end < rowCount && groups[end] == groups[start]) {
+end++;
+}
+for (int i = 0; i < members.length; i++) {
+members[i].addRun(inputs[indexes.get(i)], groups[start], start, end);
+}
+}
+}
     }
 }

@@ -45,8 +45,19 @@ final class FirstLastAccumulator extends SelectingAccumulator {
         }
     }
 
-    @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
+    /** A run is usually in event order. Then one of its ends has the selected time, and few rows pass the test. */
+@Override
+public void addRun(Vector[] inputs, int group, int start, int end) {
+long[] times = inputs[1].getWords();
+long threshold = Math.max(times[start] ^ orderMask, times[end - 1] ^ orderMask);
+int index = group * store.getStride() + offset;
+for (int row = findCandidate(times, threshold, start, end); row < end; row = findCandidate(times, threshold, row + 1, end)) {
+addWord(store.getWords(), index, inputs[0].getWords()[row], times[row], inputs[2].getWords()[row]);
+}
+}
+
+@Override
+public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         if (!value.isSingleWord()) {
             addAnyValues(inputs, groups, rowCount);
         }
@@ -63,7 +74,15 @@ final class FirstLastAccumulator extends SelectingAccumulator {
         }
     }
 
-    private void addAnyValues(Vector[] inputs, int[] groups, int rowCount) {
+    private int findCandidate(long[] times, long threshold, int start, int end) {
+int row = start;
+while (row < end && (times[row] ^ orderMask) < threshold) {
+row++;
+}
+return row;
+}
+
+private void addAnyValues(Vector[] inputs, int[] groups, int rowCount) {
         long[] times = inputs[1].getWords();
         long[] sequences = inputs[2].getWords();
         for (int row = 0; row < rowCount; row++) {

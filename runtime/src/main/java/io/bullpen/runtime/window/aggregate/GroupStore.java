@@ -11,6 +11,9 @@ import java.util.Arrays;
 final class GroupStore {
     private static final int WORDS_PER_CACHE_LINE = 8;
 
+/** A smaller store has fewer cache lines than a batch has rows. */
+private static final int MIN_PREFETCHED_WORDS = 1 << 12;
+
     private final IntArrayList freeGroups = new IntArrayList();
     private long[] initialWords = {};
     private long[] words = {};
@@ -51,7 +54,10 @@ final class GroupStore {
      * stores or unpredictable branches overlap.
      */
     void prefetchGroups(int[] groups, int groupCount) {
-        int stride = getStride();
+        if (words.length < MIN_PREFETCHED_WORDS) {
+return;
+}
+int stride = getStride();
         long bits = 0;
         for (int offset = stride - 1; offset > -WORDS_PER_CACHE_LINE && stride > 0; offset -= WORDS_PER_CACHE_LINE) {
             for (int i = 0; i < groupCount; i++) {
