@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Selects the TRUE rows of a BOOLEAN column, and reports its errors. */
 final class PredicateSelector implements RowSelector {
-    private final ColumnReader predicate;
+    private static final int BLOCK_ROWS = 8;
+
+private final ColumnReader predicate;
     private final RowErrorListener errorListener;
     private int[] rows = {};
 
@@ -25,17 +27,25 @@ final class PredicateSelector implements RowSelector {
         return new Selection(rows, count);
     }
 
-    /** Collects 64 conditions into a bit mask at a time, so that only the selected rows cost a store. */
+    /** Skips blocks without a TRUE row, which are the rule for an alert. Has no branch per row. */
 private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
 int count = 0;
-for (int first = 0; first < rowCount; first += Long.SIZE) {
-long mask = 0;
-for (int row = Math.min(first + Long.SIZE, rowCount) - 1; row >= first; row--) {
-mask = 2 * mask + conditions[row];
+int first = 0;
+for (; first <= rowCount - BLOCK_ROWS; first += BLOCK_ROWS) {
+long any = 0;
+for (int i = 0; i < BLOCK_ROWS; i++) {
+any |= conditions[first + i];
 }
-for (; mask != 0; mask &= mask - 1) {
-rows[count++] = first + Long.numberOfTrailingZeros(mask);
+if (any != 0) {
+for (int i = 0; i < BLOCK_ROWS; i++) {
+rows[count] = first + i;
+count += (int) conditions[first + i];
 }
+}
+}
+for (int row = first; row < rowCount; row++) {
+rows[count] = row;
+count += (int) conditions[row];
 }
         return count;
     }

@@ -100,8 +100,15 @@ public final class LookupJoinOperator implements Operator {
     }
 
     private RowSelector.Selection selectMatchedRows(int rowCount) {
-        int count = 0;
-        for (int row = 0; row < rowCount; row++) {
+int signBits = 0;
+for (int row = 0; row < rowCount; row++) {
+signBits |= matches[row];
+}
+if (signBits >= 0) {
+return new RowSelector.Selection(matchedRows, rowCount);
+}
+int count = 0;
+for (int row = 0; row < rowCount; row++) {
             int match = matches[row];
             matchedRows[count] = row;
             matches[count] = match;

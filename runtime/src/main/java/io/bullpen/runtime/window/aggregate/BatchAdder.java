@@ -15,6 +15,7 @@ final class BatchAdder {
     /** From this mean number of adjacent rows per group, a loop per run and accumulator costs less than the row loop. */
 private static final int MIN_RUN_LENGTH = 16;
 
+private static final int SAMPLE_STRIDE = 17;
 private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
 
     private final GroupStore store;
@@ -39,7 +40,7 @@ private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
     /** Adds row i to {@code groups[i]}. {@code inputReader} returns the vectors for the accumulator at an index. */
     void addBatch(IntFunction<Vector[]> inputReader, int[] groups, int rowCount) {
         Arrays.setAll(inputs, inputReader);
-        boolean longRuns = kind == InputKind.VALUES && countRuns(groups, rowCount) * MIN_RUN_LENGTH <= rowCount;
+        boolean longRuns = kind == InputKind.VALUES && estimateRunCount(groups, rowCount) * MIN_RUN_LENGTH <= rowCount;
 if (!passes.isEmpty() && !longRuns) {
 store.prefetchGroups(groups, rowCount);
 }
@@ -54,12 +55,12 @@ pass.addRows(groups, rowCount, longRuns);
         }
     }
 
-    private static int countRuns(int[] groups, int rowCount) {
-int runCount = 1;
-for (int row = 1; row < rowCount; row++) {
-runCount += -(groups[row] ^ groups[row - 1]) >>> 31;
+    private static int estimateRunCount(int[] groups, int rowCount) {
+int boundaryCount = 0;
+for (int row = 1; row < rowCount; row += SAMPLE_STRIDE) {
+boundaryCount += Integer.signum(groups[row] ^ groups[row - 1]);
 }
-return runCount;
+return 1 + boundaryCount * SAMPLE_STRIDE;
 }
 
 /** The accumulators that share one loop, and the reused arguments of that loop. */
