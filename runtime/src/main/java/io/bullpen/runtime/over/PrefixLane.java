@@ -14,7 +14,10 @@ final class PrefixLane {
     /** Element i is the sum of the rows of the block before row i, regardless of their keys. */
     long[] blockSums = {0};
 
-    private int[][] narrowPages = new int[1][];
+    /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
+long prefetchedBits;
+
+private int[][] narrowPages = new int[1][];
 private long[][] widePages = new long[1][];
 private int pageCount;
 private boolean wide;
@@ -62,7 +65,16 @@ narrowPages[pageCount++] = new int[PAGE_ENTRIES];
 return wide ? widePages[address >>> PAGE_BITS][index] : narrowPages[address >>> PAGE_BITS][index];
     }
 
-    void setEntry(int address, long sum) {
+    /** Loads entries in a loop that is as short as possible, so that many cache misses overlap. */
+void prefetchEntries(int[] addresses, int count) {
+long bits = 0;
+for (int i = 0; i < count; i++) {
+bits |= getEntry(addresses[i]);
+}
+prefetchedBits = bits;
+}
+
+void setEntry(int address, long sum) {
         if (wide) {
 widePages[address >>> PAGE_BITS][address & (PAGE_ENTRIES - 1)] = sum;
 } else {

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.Arrays;
 
 import java.util.function.IntUnaryOperator;
@@ -35,8 +37,12 @@ final class RowHistory {
     private PrefixLane[] activeLanes = {};
     private int[] keyHeaders = {};
     private int[] runHeaders = {};
-    private long[] runEntries = {};
-    private long maxMagnitude;
+    private int[] runAddresses = {};
+private long[] headEntries = {};
+    /** The lane whose newest entry for each run is in {@code headEntries}. */
+private @Nullable PrefixLane headLane;
+
+private long maxMagnitude;
 
     RowHistory(KeyRuns runs, int maxSize) {
         this.runs = runs;
@@ -47,7 +53,9 @@ highWords.widenEntries();
 
     /** Copies the headers of the block's keys in a loop of its own, in which the cache misses overlap. */
     void beginBlock() {
-        reserveKeys();
+reserveKeys();
+headLane = null;
+runAddresses = IntArrays.grow(runAddresses, 2 * runs.runCount, 0);
         runHeaders = IntArrays.grow(runHeaders, runs.runCount * HEADER_INTS);
         for (int run = 0; run < runs.runCount; run++) {
             System.arraycopy(keyHeaders, runs.runKeyIds[run] * HEADER_INTS, runHeaders, run * HEADER_INTS, HEADER_INTS);
@@ -120,7 +128,8 @@ widenWords();
  * onward. Only the first {@code preceding} rows of a run need its ring.
  */
 void sumTrailingRows(int preceding, int[] firstVisible, long[] target, long[] counts) {
-loadRunEntries(words, run -> Math.max(runs.runStarts[run] - preceding, firstVisible[run]));
+loadHeadEntries(words);
+prefetchTrailingRows(preceding, firstVisible);
 long[] sums = words.blockSums;
 subtractShifted(sums, preceding, runs.rowCount, target);
 Arrays.fill(counts, 0, runs.rowCount, preceding + 1L);
@@ -128,7 +137,7 @@ for (int run = 0; run < runs.runCount; run++) {
 int row = runs.runStarts[run];
 int end = row + Math.min(runs.runStarts[run + 1] - row, preceding + 1);
 int visibleCount = row - firstVisible[run];
-long headEntry = runEntries[2 * run];
+long headEntry = headEntries[run];
 long sumBeforeRun = sums[row];
 int index = 0;
 do {
@@ -210,31 +219,40 @@ before = after;
                 + highWords.getRetainedBytes();
     }
 
-    /**
-     * Loads the newest entry of each run's ring, and prefetches the entry at which its first frame starts. The loop that
-     * loads is kept as short as possible, so that the processor has many cache misses in flight.
-     */
-    private void loadRunEntries(PrefixLane lane, IntUnaryOperator firstStartByRun) {
-        int entryCount = 2 * runs.runCount;
-        runEntries = LongArrays.grow(runEntries, entryCount);
+    private void loadHeadEntries(PrefixLane lane) {
+        if (lane.equals(headLane)) {
+            return;
+        }
+        headLane = lane;
+        headEntries = LongArrays.grow(headEntries, runs.runCount, 0);
         for (int run = 0; run < runs.runCount; run++) {
-            int runStart = runs.runStarts[run];
-            runEntries[2 * run] = getAddress(runHeaders, run * HEADER_INTS, 0);
-            runEntries[2 * run + 1] = getAddress(runHeaders, run * HEADER_INTS, runStart - firstStartByRun.applyAsInt(run));
+            runAddresses[run] = getAddress(runHeaders, run * HEADER_INTS, 0);
         }
-        for (int i = 0; i < entryCount; i++) {
-            runEntries[i] = lane.getEntry((int) runEntries[i]);
+        for (int run = 0; run < runs.runCount; run++) {
+            headEntries[run] = lane.getEntry(runAddresses[run]);
         }
+    }
+
+    /** Prefetches the first and the last entry at which a frame of each run starts. */
+    private void prefetchTrailingRows(int preceding, int[] firstVisible) {
+        int[] runStarts = runs.runStarts;
+        for (int run = 0; run < runs.runCount; run++) {
+            int firstDistance = Math.min(preceding, runStarts[run] - firstVisible[run]);
+            int lastDistance = Math.max(firstDistance - (runStarts[run + 1] - runStarts[run] - 1), 0);
+            runAddresses[2 * run] = getAddress(runHeaders, run * HEADER_INTS, firstDistance);
+            runAddresses[2 * run + 1] = getAddress(runHeaders, run * HEADER_INTS, lastDistance);
+        }
+        words.prefetchEntries(runAddresses, 2 * runs.runCount);
     }
 
     /** Adds a frame's part in the block to its part in the ring, with no branch on the lengths of runs. */
     private void sumFrames(PrefixLane lane, int[] starts, int[] ends, long[] target) {
-        loadRunEntries(lane, run -> starts[runs.runStarts[run]]);
+        loadHeadEntries(lane);
         long[] sums = lane.blockSums;
         for (int row = 0; row < runs.rowCount; row++) {
             int run = runs.runsByRow[row];
             int blockStart = Math.max(starts[row], runs.runStarts[run]);
-            long ringSum = lane.subtractFrom(runEntries[2 * run], getAddress(runHeaders, run * HEADER_INTS, blockStart - starts[row]));
+            long ringSum = lane.subtractFrom(headEntries[run], getAddress(runHeaders, run * HEADER_INTS, blockStart - starts[row]));
             target[row] = sums[ends[row]] - sums[blockStart] + ringSum;
         }
     }
