@@ -132,14 +132,16 @@ final class GraphBuilder {
             pathsByQuery.put(result.query().id(), path);
             profiler.addNode(node, input, () -> 0);
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
-            var unshared = new ResultOutput(result, input, bindErrorListener(node, input, result.columns()), buffers);
-            input.getScope().addConsumer(outputSharing.shareOutput(node, result, buffers, unshared));
+            RowErrorListener listener = bindErrorListener(node, input, result.columns());
+            SharedRecords.View shared = outputSharing.findView(node, input, result);
+            input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, shared));
             return;
         }
         NodeOutput output = input.deriveOutput(node.operator());
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         profiler.addNode(node, output, operator::getRetainedBytes);
+        outputSharing.addOperator(node, input, operator);
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path.appendOperator(operator));
         if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
@@ -173,9 +175,7 @@ final class GraphBuilder {
         return switch (node.operator()) {
             case PhysicalOperator.Filter(Expression predicate) -> {
                 RowErrorListener listener = bindErrorListener(node, input, List.of(predicate));
-                var filter = new FilterOperator(scope, scope.bindPredicate(predicate, listener), downstream);
-                outputSharing.addFilter(node, input, filter);
-                yield filter;
+                yield new FilterOperator(scope, scope.bindPredicate(predicate, listener), downstream);
             }
             case PhysicalOperator.ErrorFilter(List<Expression> checked) -> {
                 RowErrorListener listener = bindErrorListener(node, input, checked);

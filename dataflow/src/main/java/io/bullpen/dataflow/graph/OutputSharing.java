@@ -1,32 +1,64 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.data.Column;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.runtime.stateless.FilterOperator;
+import io.bullpen.plan.expression.Frame;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.bullpen.runtime.Operator;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 
-/** Finds the outputs of a graph under construction that can use {@link SharedRecords}. */
+/** Finds the outputs of a graph under construction that can use the same {@link SharedRecords}. */
 final class OutputSharing {
-    private final Map<String, FilteredRows> filtersByNodeId = new HashMap<>();
-    private final Map<SharedRecords.Layout, SharedRecords> recordsByLayout = new HashMap<>();
+    private final Map<String, SourceRows> filterInputsByNodeId = new HashMap<>();
+    private final Map<Layout, SharedRecords> recordsByLayout = new HashMap<>();
 
-    private record FilteredRows(NodeOutput input, FilterOperator filter) {}
+    /** OVER calls that differ only in their start yield the same vector in most batches, so they have one name here. */
+    private final Map<Expression, Expression> canonicalColumns = new HashMap<>();
 
-    void addFilter(PhysicalNode node, NodeOutput input, FilterOperator filter) {
-        filtersByNodeId.put(node.id(), new FilteredRows(input, filter));
+    private record SourceRows(ExpressionScope scope, Supplier<int[]> selectedRows) {}
+
+    /** Everything that determines the bytes of a row of {@code scope}. */
+    private record Layout(ExpressionScope scope, List<Expression> keys, List<Expression> columns, List<Column> schema, DataFormat format) {}
+
+    private record Computation(AggregateFunction function, @Nullable Expression argument, Frame frame) {}
+
+    /** Takes note of a node, before any of its consumers. */
+    void addOperator(PhysicalNode node, NodeOutput input, Operator operator) {
+        if (operator instanceof FilterOperator filter) {
+            filterInputsByNodeId.put(node.id(), new SourceRows(input.getScope(), filter::getSelectedRows));
+        } else if (node.operator() instanceof PhysicalOperator.Over over) {
+            Map<Computation, Expression> firstColumns = new HashMap<>();
+            for (PhysicalOperator.StartedCall started : over.calls()) {
+                AggregateCall call = started.call().aggregate();
+                var computation = new Computation(call.function(), call.argument(), started.call().frame());
+                canonicalColumns.put(call.toReference(), firstColumns.computeIfAbsent(computation, _ -> call.toReference()));
+            }
+        }
     }
 
-    /** Returns a consumer that writes what {@code unshared} does, and shares the encoding where that is possible. */
-    BatchConsumer shareOutput(PhysicalNode node, PhysicalOperator.Output plan, OutputBuffers buffers, ResultOutput unshared) {
-        FilteredRows filtered = filtersByNodeId.get(node.inputId());
-        if (filtered == null || plan.query().partitionCount() > 1) {
-            return unshared;
+    /** Returns null if {@code plan} computes a column, which would then be evaluated for rows that no query selects. */
+    SharedRecords.@Nullable View findView(PhysicalNode node, NodeOutput input, PhysicalOperator.Output plan) {
+        if (Stream.concat(plan.keys().stream(), plan.columns().stream()).anyMatch(Call.class::isInstance)) {
+            return null;
         }
-        SharedRecords.Layout layout = SharedRecords.Layout.of(filtered.input(), plan);
-        return layout.isShareable()
-                ? recordsByLayout.computeIfAbsent(layout, SharedRecords::new).addQuery(filtered.filter(), buffers, unshared)
-                : unshared;
+        SourceRows rows = filterInputsByNodeId.getOrDefault(node.inputId(), new SourceRows(input.getScope(), RowSelector.Selection::listAllRows));
+        StandingQuery query = plan.query();
+        var layout = new Layout(rows.scope(), plan.keys(), Expressions.substituteAll(plan.columns(), canonicalColumns), query.plan().columns(), query.format());
+        return recordsByLayout.computeIfAbsent(layout, _ -> new SharedRecords(plan, rows.scope())).createView(plan, rows.selectedRows());
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import org.jspecify.annotations.Nullable;
+
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
@@ -30,44 +32,56 @@ final class ResultOutput implements BatchConsumer {
     private final Router router;
     private final RowEncoder encoder;
     private final OutputBuffers buffers;
-    private int[] partitions = {};
+    private final SharedRecords.@Nullable View shared;
+private int[] partitions = {};
 
     ResultOutput(
-            PhysicalOperator.Output plan, NodeOutput input, RowErrorListener errorListener, OutputBuffers buffers) {
+            PhysicalOperator.Output plan, NodeOutput input, RowErrorListener errorListener, OutputBuffers buffers, SharedRecords.@Nullable View shared) {
+this.shared = shared;
         this.buffers = buffers;
-        StandingQuery query = plan.query();
-        partitionCount = query.partitionCount();
+        partitionCount = plan.query().partitionCount();
         keys = new BoundColumns(plan.keys(), input.getScope());
         columns = new BoundColumns(plan.columns(), input.getScope());
         errorFreeRows = new ErrorFreeSelector(plan.columns(), input.getScope(), errorListener);
         Routing routing = chooseRouting(plan, input.getLineage());
         routingKeys = new BoundColumns(routing.keys(), input.getScope());
         router = new Router(routing);
-        encoder = RowEncoder.create(
-                query.format(),
-                query.plan().columns(),
+        encoder = createEncoder(plan);
+}
+
+static RowEncoder createEncoder(PhysicalOperator.Output plan) {
+return RowEncoder.create(plan.query().format(), plan.query().plan().columns(),
                 plan.keys().stream().map(Expression::type).toList());
     }
 
     @Override
     public void acceptBatch(int rowCount) {
-        RowSelector.Selection selection = errorFreeRows.selectRows(rowCount);
+        ByteWriter[] writers = buffers.openWriters();
+if (shared != null && shared.isUsable()) {
+assignPartitions(RowSelector.Selection.listAllRows(), rowCount, rowCount);
+shared.appendRecords(rowCount, partitions, writers);
+return;
+}
+RowSelector.Selection selection = errorFreeRows.selectRows(rowCount);
         int count = selection.count();
         int[] rows = selection.listRows(rowCount);
-        ByteWriter[] writers = buffers.openWriters();
-        if (partitionCount == 1) {
-            buffers.addRowCount(0, count);
-            encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, writers[0]);
-            return;
-        }
-        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
-        partitions = IntArrays.grow(partitions, rowCount, 0);
+        assignPartitions(rows, count, rowCount);
+encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
+}
+
+/** Fills {@code partitions} for the first {@code count} of {@code rows}, and counts them in {@code buffers}. */
+private void assignPartitions(int[] rows, int count, int rowCount) {
+partitions = IntArrays.grow(partitions, rowCount, 0);
+if (partitionCount == 1) {
+buffers.addRowCount(0, count);
+return;
+}
+int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             partitions[row] = KeyGroups.getOwner(keyGroups[row], partitionCount);
             buffers.addRowCount(partitions[row], 1);
-        }
-        encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
+}
     }
 
     /**

@@ -16,6 +16,11 @@ public interface RowSelector {
     record Selection(int[] rows, int count) {
 private static final int[] ALL_ROWS = IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
+/** Returns a read-only array in which element i is i. */
+public static int[] listAllRows() {
+return ALL_ROWS;
+}
+
 /** Returns the indexes of the selected rows, also if they are all {@code batchRowCount} rows. */
 public int[] listRows(int batchRowCount) {
 return count == batchRowCount ? ALL_ROWS : rows;

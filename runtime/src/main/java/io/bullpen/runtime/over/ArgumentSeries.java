@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over;
 
+import java.util.SequencedMap;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
@@ -36,7 +38,7 @@ final class ArgumentSeries {
     private final ArgumentValues values;
     private final int longestFrameRows;
     private final TimeRanges.@Nullable Range longestRange;
-    private final Map<String, CallStart> starts = new LinkedHashMap<>();
+    private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
     private final List<FrameColumn> columns = new ArrayList<>();
     private long compactionBytes = MIN_COMPACTION_BYTES;
@@ -72,7 +74,11 @@ final class ArgumentSeries {
 
     void beginBlock() {
         values.beginBlock(input == null ? null : input.read());
-        columns.forEach(FrameColumn::beginBlock);
+        boolean hidesRows = true;
+for (CallStart start : starts.sequencedValues().reversed()) {
+hidesRows = start.beginBlock(values.history, hidesRows);
+}
+columns.forEach(FrameColumn::beginBlock);
     }
 
     /** Replaces {@link #beginBlock} if no result will be read. */

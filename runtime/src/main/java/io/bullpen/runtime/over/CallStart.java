@@ -10,6 +10,7 @@ final class CallStart {
 
     private final KeyRuns runs;
     private long[] hiddenCounts = {};
+private boolean hidesRows;
 
     CallStart(KeyRuns runs) {
         this.runs = runs;
@@ -22,7 +23,24 @@ final class CallStart {
                 : retainedCount;
     }
 
-    void clearKey(int keyId) {
+    /**
+ * Finds out whether a key of the current block retains a hidden row, and returns the answer.
+ *
+ * @param possible false if a later start hides no row of the block, so that this one cannot
+ */
+boolean beginBlock(RowHistory history, boolean possible) {
+hidesRows = false;
+for (int run = 0; possible && !hidesRows && hiddenCounts.length > 0 && run < runs.runCount; run++) {
+hidesRows = countVisibleRows(runs.runKeyIds[run], history.getRunSize(run)) < history.getRunSize(run);
+}
+return hidesRows;
+}
+
+boolean hidesRowsOfBlock() {
+return hidesRows;
+}
+
+void clearKey(int keyId) {
         if (keyId < hiddenCounts.length) {
             hiddenCounts[keyId] = 0;
         }

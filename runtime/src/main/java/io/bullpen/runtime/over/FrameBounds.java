@@ -35,7 +35,12 @@ final class FrameBounds {
         return frame.preceding() == Frame.UNBOUNDED;
     }
 
-    Frame getFrame() {
+    /** Returns false if the start of the call shortens no frame of the block. */
+boolean mayBeShortened() {
+return callStart.hidesRowsOfBlock();
+}
+
+Frame getFrame() {
 return frame;
 }
 
@@ -80,6 +85,7 @@ return firstVisible;
     }
 
     private int getFirstVisible(int run) {
-        return runs.runStarts[run] - callStart.countVisibleRows(runs.runKeyIds[run], history.getRunSize(run));
+        int size = history.getRunSize(run);
+return runs.runStarts[run] - (mayBeShortened() ? callStart.countVisibleRows(runs.runKeyIds[run], size) : size);
     }
 }

@@ -106,7 +106,7 @@ default -> loadFirstValues(bounds.computeStarts(), 0);
     }
 
     private boolean hasSameFrames(FrameColumn other, int firstRun, int endRun) {
-        for (int run = firstRun; run < endRun; run++) {
+        for (int run = firstRun; bounds.mayBeShortened() && run < endRun; run++) {
             if (bounds.getFirstStart(run) != other.bounds.getFirstStart(run)) {
                 return false;
             }
