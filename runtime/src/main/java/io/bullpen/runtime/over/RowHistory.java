@@ -274,7 +274,8 @@ for (int header = 0; header + HEADER_INTS <= keyHeaders.length; header += HEADER
 long headEntry = words.getEntry(getAddress(keyHeaders, header, 0));
 for (int distance = 0; distance <= keyHeaders[header + SIZE]; distance++) {
 int address = getAddress(keyHeaders, header, distance);
-words.setEntry(address, (int) (words.getEntry(address) - headEntry));
+int difference = (int) (words.getEntry(address) - headEntry);
+words.setEntry(address, difference);
 }
 }
 }

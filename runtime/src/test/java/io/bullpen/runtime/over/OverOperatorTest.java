@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over;
 
+import java.util.stream.LongStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -71,7 +73,19 @@ class OverOperatorTest {
     }
 
     @Test
-    void roundsAveragesOnBothSidesOfTheReciprocalLimits() {
+    void keepsSumsWhoseEntriesWrapAroundAndThenOutgrow32Bits() {
+int frameRows = 10;
+OperatorHarness<OverOperator> harness = createHarness(OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, frameRows - 1), 0));
+long[] values = LongStream.range(-100, 100).map(i -> Integer.MAX_VALUE / frameRows + i).toArray();
+for (int row = 0; row < values.length; row++) {
+harness.feedRows(List.of(Map.of(INTEGER.name(), values[row])));
+long expected = Arrays.stream(values, Math.max(0, row + 1 - frameRows), row + 1).sum();
+assertThat(harness.finishStep(STEP).getFirst().getLast()).isEqualTo(expected);
+}
+}
+
+@Test
+void roundsAveragesOnBothSidesOfTheLimitOfDoubles() {
         Random random = new Random(1);
         for (long bound : new long[] {3, 270_000, 1_000_000, 1L << 40}) {
             OperatorHarness<OverOperator> harness = createHarness(
