@@ -74,9 +74,9 @@ final class ArgumentSeries {
 
     void beginBlock() {
         values.beginBlock(input == null ? null : input.read());
-        boolean hidesRows = true;
+        int minVisibleCount = 0;
 for (CallStart start : starts.sequencedValues().reversed()) {
-hidesRows = start.beginBlock(values.history, hidesRows);
+minVisibleCount = start.beginBlock(values.history, minVisibleCount);
 }
 columns.forEach(FrameColumn::beginBlock);
     }

@@ -1,4 +1,5 @@
 package io.bullpen.runtime.over;
+import io.bullpen.plan.expression.Frame;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -10,7 +11,10 @@ final class CallStart {
 
     private final KeyRuns runs;
     private long[] hiddenCounts = {};
-private boolean hidesRows;
+private long maxPrecedingRows;
+
+/** No key of the current block has a hidden row among this many of its latest retained rows. */
+private int minVisibleCount;
 
     CallStart(KeyRuns runs) {
         this.runs = runs;
@@ -23,21 +27,36 @@ private boolean hidesRows;
                 : retainedCount;
     }
 
-    /**
- * Finds out whether a key of the current block retains a hidden row, and returns the answer.
- *
- * @param possible false if a later start hides no row of the block, so that this one cannot
- */
-boolean beginBlock(RowHistory history, boolean possible) {
-hidesRows = false;
-for (int run = 0; possible && !hidesRows && hiddenCounts.length > 0 && run < runs.runCount; run++) {
-hidesRows = countVisibleRows(runs.runKeyIds[run], history.getRunSize(run)) < history.getRunSize(run);
-}
-return hidesRows;
+    /** Returns the most earlier rows that {@code frame} can hold. */
+private static long countPrecedingRows(Frame frame) {
+return frame.unit() == Frame.Unit.ROWS && frame.preceding() != Frame.UNBOUNDED ? frame.preceding() : Integer.MAX_VALUE;
 }
 
-boolean hidesRowsOfBlock() {
-return hidesRows;
+void addFrame(Frame frame) {
+maxPrecedingRows = Math.max(maxPrecedingRows, countPrecedingRows(frame));
+}
+
+/**
+ * Computes and returns {@link #minVisibleCount}. The value of a later start is a lower bound of it, which usually
+ * suffices, so that one pass over the runs serves all starts.
+ */
+int beginBlock(RowHistory history, int laterMinVisibleCount) {
+minVisibleCount = laterMinVisibleCount;
+if (minVisibleCount < maxPrecedingRows) {
+minVisibleCount = Integer.MAX_VALUE;
+for (int run = 0; hiddenCounts.length > 0 && run < runs.runCount; run++) {
+int visibleCount = countVisibleRows(runs.runKeyIds[run], history.getRunSize(run));
+if (visibleCount < history.getRunSize(run)) {
+minVisibleCount = Math.min(minVisibleCount, visibleCount);
+}
+}
+}
+return minVisibleCount;
+}
+
+/** Returns false if {@code frame} reaches no hidden row in the current block. */
+boolean mayShorten(Frame frame) {
+return minVisibleCount < countPrecedingRows(frame);
 }
 
 void clearKey(int keyId) {

@@ -26,7 +26,8 @@ final class FrameBounds {
         this.times = times;
         this.callStart = callStart;
         this.buffers = buffers;
-        runs = values.runs;
+        callStart.addFrame(frame);
+runs = values.runs;
         history = values.history;
         range = frame.unit() == Frame.Unit.RANGE && !isUnbounded() ? times.getOrCreateRange(frame.preceding()) : null;
     }
@@ -37,7 +38,7 @@ final class FrameBounds {
 
     /** Returns false if the start of the call shortens no frame of the block. */
 boolean mayBeShortened() {
-return callStart.hidesRowsOfBlock();
+return callStart.mayShorten(frame);
 }
 
 Frame getFrame() {
@@ -65,7 +66,7 @@ int[] firstVisible = computeFirstVisible();
         return starts;
     }
 
-    /** Returns the first position that the call sees for each run, in an array that the next call overwrites. */
+    /** Returns the position before which no frame of each run starts, in an array that the next call overwrites. */
 int[] computeFirstVisible() {
 buffers.firstVisible = IntArrays.grow(buffers.firstVisible, runs.runCount);
 int[] firstVisible = buffers.firstVisible;
