@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.BufferPool;
+
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -29,7 +31,12 @@ final class OperatorLinks implements InputBinder, BatchConsumer {
     }
 
     @Override
-    public void acceptBatch(int rowCount) {
+public BufferPool getPool() {
+return input.getScope().getPool();
+}
+
+@Override
+public void acceptBatch(int rowCount) {
         downstream.acceptBatch(rowCount);
     }
 

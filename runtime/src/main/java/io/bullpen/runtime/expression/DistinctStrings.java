@@ -1,5 +1,7 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.runtime.BufferPool;
+
 import io.bullpen.runtime.state.StringInterner;
 
 import io.bullpen.data.SqlType;
@@ -24,13 +26,13 @@ public final class DistinctStrings {
     private final ColumnReader column;
     private final Supplier<int[]> batchValueIds;
     private final Vector newValues = new Vector(SqlType.VARCHAR);
-    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, List.of(), false, new VectorPool());
+    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, List.of(), false, new BufferPool());
     /** A key is a mark, or a dictionary code plus {@link #MARK_COUNT}. */
     private final IntArrayList keysByValueId = new IntArrayList();
     /** Holds the ID plus 1, or 0 for a key that has not occurred. */
     private int[] valueIdsByKey = {};
 
-    private int[] valueIds = {};
+    
     private long restartCount;
     private boolean restartRequested;
 
@@ -41,10 +43,10 @@ public final class DistinctStrings {
         void onNewValues(int firstValueId, int valueCount);
     }
 
-    DistinctStrings(ExpressionScope scope, ColumnReader column) {
+    DistinctStrings(ExpressionScope scope, ColumnReader column, Supplier<int[]> valueIdBuffer) {
         this.scope = scope;
         this.column = column;
-        batchValueIds = scope.cachePerBatch(this::assignValueIds);
+        batchValueIds = scope.cachePerBatch(() -> assignValueIds(valueIdBuffer.get()));
     }
 
     public Cursor openCursor(NewValueListener listener) {
@@ -66,14 +68,13 @@ public final class DistinctStrings {
         restartRequested = true;
     }
 
-    private int[] assignValueIds() {
+    private int[] assignValueIds(int[] valueIds) {
         Vector strings = column.read();
         StringDictionary dictionary = strings.getDictionary();
         if (restartRequested || !dictionary.equals(newValues.getDictionary())) {
             restart(dictionary);
         }
         int rowCount = scope.getRowCount();
-        valueIds = IntArrays.grow(valueIds, rowCount, 0);
         valueIdsByKey = IntArrays.grow(valueIdsByKey, MARK_COUNT + dictionary.size());
         long[] codes = strings.getWords();
         if (!strings.hasMarks() && StringInterner.tryTranslateCodes(codes, rowCount, valueIdsByKey, MARK_COUNT, valueIds)) {

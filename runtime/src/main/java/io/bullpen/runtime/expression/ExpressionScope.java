@@ -1,5 +1,7 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.runtime.BufferPool;
+
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -26,8 +28,8 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     private final InputBinder source;
     private final Collection<Expression> precomputed;
     private final boolean cachesStrings;
-private final VectorPool pool;
-private final VectorPool.Borrower borrower;
+private final BufferPool pool;
+private final BufferPool.Borrower borrower;
     private final List<BatchConsumer> consumers = new ArrayList<>();
     private final Map<Expression, ColumnReader> readers = new HashMap<>();
     private final Map<Expression, DoubleSupplier> magnitudeBounds = new HashMap<>();
@@ -38,10 +40,10 @@ private final VectorPool.Borrower borrower;
 
     /** Creates a scope in which {@code source} resolves the columns and the calls in {@code precomputed}. */
     public ExpressionScope(InputBinder source, Collection<Expression> precomputed) {
-        this(source, precomputed, true, new VectorPool());
+        this(source, precomputed, true, new BufferPool());
     }
 
-    ExpressionScope(InputBinder source, Collection<Expression> precomputed, boolean cachesStrings, VectorPool pool) {
+    ExpressionScope(InputBinder source, Collection<Expression> precomputed, boolean cachesStrings, BufferPool pool) {
         this.source = source;
         this.precomputed = precomputed;
         this.cachesStrings = cachesStrings;
@@ -49,12 +51,13 @@ this.pool = pool;
 borrower = pool.createBorrower();
 }
 
-/** Returns the scope of another operator of the same task, which shares the {@link VectorPool}. */
+/** Returns the scope of another operator of the same task, which shares the {@link BufferPool}. */
 public ExpressionScope deriveScope(InputBinder otherSource, Collection<Expression> otherPrecomputed) {
 return new ExpressionScope(otherSource, otherPrecomputed, cachesStrings, pool);
 }
 
-public VectorPool getPool() {
+@Override
+public BufferPool getPool() {
 return pool;
 }
 
@@ -69,7 +72,7 @@ return pool;
         for (BatchConsumer consumer : consumers) {
             consumer.acceptBatch(rowCount);
 }
-borrower.returnVectors();
+borrower.returnBuffers();
     }
 
     @Override
@@ -77,7 +80,7 @@ borrower.returnVectors();
         // Creating a reader binds its arguments, which computeIfAbsent does not allow.
         ColumnReader reader = readers.get(expression);
         if (reader == null) {
-            reader = cachePerBatch(createReader(expression)::read)::get;
+            reader = cachePerBatch(createReader(expression, borrower)::read)::get;
             readers.put(expression, reader);
         }
         return reader;
@@ -86,12 +89,13 @@ borrower.returnVectors();
     /** Returns the distinct values of a VARCHAR expression. */
     public DistinctStrings bindDistinctStrings(Expression expression) {
         ColumnReader reader = bind(expression);
-        return distinctStrings.computeIfAbsent(expression, _ -> new DistinctStrings(this, reader));
+        return distinctStrings.computeIfAbsent(expression, _ -> new DistinctStrings(this, reader, borrower.bindIndexArray()));
     }
 
     /** Returns a selector of the rows for which {@code predicate} is TRUE. */
     public RowSelector bindPredicate(Expression predicate, RowErrorListener errorListener) {
-        RowSelector selector = new PredicateSelector(bind(predicate), errorListener);
+        BufferPool.Borrower conditionBorrower = pool.createBorrower();
+RowSelector selector = new PredicateSelector(createReader(predicate, conditionBorrower), conditionBorrower, errorListener);
         ColumnReference column = findOnlyStringColumn(predicate);
         if (column == null) {
             return selector;
@@ -132,21 +136,21 @@ borrower.returnVectors();
         };
     }
 
-    private ColumnReader createReader(Expression expression) {
+    private ColumnReader createReader(Expression expression, BufferPool.Borrower resultBorrower) {
         return switch (expression) {
             case ColumnReference column -> source.bind(column);
             case Literal literal -> new LiteralReader(this, literal);
-            case Call call -> precomputed.contains(call) ? source.bind(call) : createCallReader(call);
+            case Call call -> precomputed.contains(call) ? source.bind(call) : createCallReader(call, resultBorrower);
         };
     }
 
-    private ColumnReader createCallReader(Call call) {
+    private ColumnReader createCallReader(Call call, BufferPool.Borrower resultBorrower) {
         ColumnReference column = findOnlyStringColumn(call);
         if (column != null) {
             return new CachedStringExpression(this, bindDistinctStrings(column), call);
         }
         ColumnReader general = new KernelReader(this, call);
-        return Fusion.isFusible(call) ? new FusedExpression(this, call, general, borrower.bindVector(call.type())) : general;
+        return Fusion.isFusible(call) ? new FusedExpression(this, call, general, resultBorrower.bindVector(call.type())) : general;
     }
 
     private @Nullable ColumnReference findOnlyStringColumn(Expression expression) {

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.runtime.BufferPool;
+
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.ColumnReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -9,10 +11,13 @@ final class PredicateSelector implements RowSelector {
     private static final int BLOCK_ROWS = 8;
 
 private final ColumnReader predicate;
-    private final RowErrorListener errorListener;
+    private final BufferPool.Borrower borrower;
+private final RowErrorListener errorListener;
     private int[] rows = {};
 
-    PredicateSelector(ColumnReader predicate, RowErrorListener errorListener) {
+    /** Creates a selector that returns the buffers of {@code borrower} as soon as it has read {@code predicate}. */
+PredicateSelector(ColumnReader predicate, BufferPool.Borrower borrower, RowErrorListener errorListener) {
+this.borrower = borrower;
         this.predicate = predicate;
         this.errorListener = errorListener;
     }
@@ -24,7 +29,8 @@ private final ColumnReader predicate;
         int count = conditions.hasMarks()
                 ? selectMarked(conditions, rowCount)
                 : selectPlain(conditions.getWords(), rowCount, rows);
-        return new Selection(rows, count);
+        borrower.returnBuffers();
+return new Selection(rows, count);
     }
 
     /** Skips blocks without a TRUE row, which are the rule for an alert. Has no branch per row. */

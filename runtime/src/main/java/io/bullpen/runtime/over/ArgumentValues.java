@@ -48,10 +48,14 @@ final class ArgumentValues {
     /** Returns a vector with the values' dictionary. */
     Vector createVector(SqlType vectorType) {
         Vector vector = new Vector(vectorType);
-        vector.setDictionary(strings.vector.getDictionary());
-        vector.reset(1);
-        return vector;
-    }
+        resetVector(vector, 1);
+return vector;
+}
+
+void resetVector(Vector vector, int capacity) {
+vector.setDictionary(strings.vector.getDictionary());
+vector.reset(capacity);
+}
 
     /** Overwrites {@code row} of {@code target} with the value at a position of {@code run}. */
     void loadValue(int run, int position, Vector target, int row) {

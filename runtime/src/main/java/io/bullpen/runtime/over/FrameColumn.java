@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over;
 
+import java.util.function.Supplier;
+
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -17,7 +19,7 @@ final class FrameColumn implements ColumnReader {
     private final OverCall call;
     private final ArgumentValues values;
     private final PrefixAggregates aggregates;
-    private final Vector result;
+    private final Supplier<Vector> resultBuffer;
 
     /** The same bounded call with the earliest start. Once a key's frames agree with it, they always will. */
     private final @Nullable FrameColumn earliest;
@@ -31,7 +33,7 @@ final class FrameColumn implements ColumnReader {
         this.earliest = earliest;
         this.aggregates = aggregates;
         accumulators = new AccumulatorTable(call, values);
-        result = values.createVector(call.aggregate().type());
+        resultBuffer = values.runs.borrower.bindVector(call.aggregate().type());
     }
 
     void beginBlock() {
@@ -64,22 +66,23 @@ final class FrameColumn implements ColumnReader {
         if (earliest != null && hasSameFrames(earliest, 0, values.runs.runCount)) {
             return earliest.read();
         }
-        result.reset(values.runs.rowCount);
+        Vector result = resultBuffer.get();
+values.resetVector(result, values.runs.rowCount);
         if (needsAccumulators()) {
-            accumulateRuns();
+            accumulateRuns(result);
             return result;
         }
         switch (call.aggregate().function()) {
 case COUNT -> aggregates.countValues(bounds, result.getWords());
 case SUM -> aggregates.computeSums(bounds, result);
 case AVG -> aggregates.computeAverages(bounds, result);
-case LAG -> loadFirstValues(bounds.computeStarts(), call.frame().preceding());
-default -> loadFirstValues(bounds.computeStarts(), 0);
+case LAG -> loadFirstValues(bounds.computeStarts(), call.frame().preceding(), result);
+default -> loadFirstValues(bounds.computeStarts(), 0, result);
         }
         return result;
     }
 
-    private void accumulateRuns() {
+    private void accumulateRuns(Vector result) {
         KeyRuns runs = values.runs;
         int[] starts = bounds.isUnbounded() ? null : bounds.computeStarts();
         int[] ends = bounds.getEnds();
@@ -95,7 +98,7 @@ default -> loadFirstValues(bounds.computeStarts(), 0);
         }
     }
 
-    private void loadFirstValues(int[] starts, long minDistance) {
+    private void loadFirstValues(int[] starts, long minDistance, Vector result) {
         for (int row = 0; row < values.runs.rowCount; row++) {
             if (row - starts[row] < minDistance) {
                 result.setMark(row, Vector.NULL);

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.runtime.BufferPool;
+
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.KeyTable;
@@ -9,8 +11,11 @@ import java.util.List;
 /** The runs of the current block, and the number of rows that each key had before it. */
 final class KeyRuns {
     final KeyTable keys;
-    int rowCount;
-    int runCount;
+    /** Lends buffers until the end of the block. */
+final BufferPool.Borrower borrower;
+
+int rowCount;
+int runCount;
     int[] runKeyIds = {};
 
     /** The first row of each run, followed by {@link #rowCount}. */
@@ -20,7 +25,8 @@ final class KeyRuns {
 
     private long[] keyRowCounts = {};
 
-    KeyRuns(List<SqlType> keyTypes) {
+    KeyRuns(List<SqlType> keyTypes, BufferPool pool) {
+borrower = pool.createBorrower();
         keys = new KeyTable(keyTypes);
     }
 
@@ -38,6 +44,7 @@ final class KeyRuns {
     }
 
     void finishBlock() {
+borrower.returnBuffers();
         for (int run = 0; run < runCount; run++) {
             addRows(runKeyIds[run], runStarts[run + 1] - runStarts[run]);
         }

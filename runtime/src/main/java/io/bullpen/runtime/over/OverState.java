@@ -38,7 +38,7 @@ final class OverState {
     OverState(PhysicalOperator.Over plan, InputBinder binder) {
         timeColumn = hasRangeFrame(plan) ? binder.bind(PhysicalOperator.TIME) : null;
         keyColumns = new BoundColumns(plan.keys(), binder);
-        runs = new KeyRuns(plan.keys().stream().map(Expression::type).toList());
+        runs = new KeyRuns(plan.keys().stream().map(Expression::type).toList(), binder.getPool());
         times = new TimeRanges(runs);
         snapshots = new OverSnapshots(runs, times, allSeries);
         plan.calls().stream()

@@ -1,4 +1,7 @@
 package io.bullpen.runtime.over;
+
+import io.bullpen.data.SqlType;
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import java.util.Arrays;
@@ -15,10 +18,11 @@ final class PrefixAggregates {
     private final ArgumentValues values;
 
     /** The number of values in each frame that was last summed. */
-    private long[] counts = {};
+    private final Supplier<Vector> countBuffer;
 
     PrefixAggregates(ArgumentValues values) {
         this.values = values;
+countBuffer = values.runs.borrower.bindVector(SqlType.BIGINT);
     }
 
     void countValues(FrameBounds bounds, long[] target) {
@@ -35,7 +39,8 @@ final class PrefixAggregates {
     }
 
     void computeSums(FrameBounds bounds, Vector target) {
-        counts = LongArrays.grow(counts, values.runs.rowCount, 0);
+        countBuffer.get().reset(values.runs.rowCount);
+long[] counts = countBuffer.get().getWords();
         Frame frame = bounds.getFrame();
         if (frame.unit() == Frame.Unit.ROWS && !values.history.hasNulls()) {
             values.history.sumTrailingRows((int) frame.preceding(), bounds.computeFirstVisible(), target.getWords(), counts);
@@ -53,6 +58,7 @@ final class PrefixAggregates {
     void computeAverages(FrameBounds bounds, Vector target) {
         computeSums(bounds, target);
         long[] sums = target.getWords();
+long[] counts = countBuffer.get().getWords();
         int rowCount = values.runs.rowCount;
         int scale = values.type.scale();
         long multiplier = Decimals.getPowerOfTen(target.getType().scale() - scale);

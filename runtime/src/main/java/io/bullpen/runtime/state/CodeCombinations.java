@@ -20,7 +20,7 @@ final class CodeCombinations {
     /** Holds the key ID plus 1, or 0 for a combination that has not occurred. */
     private int[] entries = {};
 
-    private int[] rowIndexes = {};
+    
 
     CodeCombinations(int columnCount) {
         dictionaries = new StringDictionary[columnCount];
@@ -41,21 +41,19 @@ final class CodeCombinations {
     /** Writes the ID of each row to {@code keyIds} and returns true, if all are known. Requires {@link #canIndex}. */
     boolean tryFindIds(Vector[] keys, int rowCount, int[] keyIds) {
         adaptLayout(keys);
-        rowIndexes = IntArrays.grow(rowIndexes, rowCount, 0);
-        Arrays.fill(rowIndexes, 0, rowCount, 0);
-        for (int i = 0; i < keys.length; i++) {
-            appendDigits(keys[i], digitBits[i], rowIndexes, rowCount);
-        }
+        computeIndexes(keys, rowCount, keyIds);
         int signBits = 0;
         for (int row = 0; row < rowCount; row++) {
-            keyIds[row] = entries[rowIndexes[row]] - 1;
+            keyIds[row] = entries[keyIds[row]] - 1;
             signBits |= keyIds[row];
         }
         return signBits >= 0;
     }
 
     /** Stores the IDs of the rows that {@link #tryFindIds} last saw. */
-    void storeIds(int[] keyIds, int rowCount) {
+    void storeIds(Vector[] keys, int rowCount, int[] keyIds) {
+int[] rowIndexes = new int[rowCount];
+computeIndexes(keys, rowCount, rowIndexes);
         for (int row = 0; row < rowCount; row++) {
             entries[rowIndexes[row]] = keyIds[row] + 1;
         }
@@ -74,7 +72,14 @@ final class CodeCombinations {
         }
     }
 
-    private static void appendDigits(Vector key, int bitCount, int[] indexes, int rowCount) {
+    private void computeIndexes(Vector[] keys, int rowCount, int[] indexes) {
+Arrays.fill(indexes, 0, rowCount, 0);
+for (int i = 0; i < keys.length; i++) {
+appendDigits(keys[i], digitBits[i], indexes, rowCount);
+}
+}
+
+private static void appendDigits(Vector key, int bitCount, int[] indexes, int rowCount) {
         long[] codes = key.getWords();
         for (int row = 0; row < rowCount; row++) {
             int presentMask = key.getMark(row) - Vector.NULL;

@@ -46,7 +46,7 @@ combinations = new CodeCombinations(columns.length);
 internRows(keys, rowCount, keyIds);
 } else if (!combinations.tryFindIds(keys, rowCount, keyIds)) {
 internRows(keys, rowCount, keyIds);
-combinations.storeIds(keyIds, rowCount);
+combinations.storeIds(keys, rowCount, keyIds);
         }
     }
 

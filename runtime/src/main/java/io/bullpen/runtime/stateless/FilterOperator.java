@@ -1,8 +1,9 @@
 package io.bullpen.runtime.stateless;
 
+import io.bullpen.runtime.BufferPool;
+
 import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.function.Supplier;
-import io.bullpen.runtime.expression.VectorPool;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -16,13 +17,13 @@ import io.bullpen.runtime.expression.RowSelector;
 /** Passes on the rows that a selector chooses. Nothing downstream runs for a batch in which it chooses none. */
 public final class FilterOperator implements Operator {
     private final InputBinder input;
-    private final VectorPool.Borrower borrower;
+    private final BufferPool.Borrower borrower;
 private final RowSelector selector;
     private final BatchConsumer downstream;
     private RowSelector.Selection selection = new RowSelector.Selection(new int[0], 0);
     private int inputRowCount;
 
-    public FilterOperator(ExpressionScope input, RowSelector selector, BatchConsumer downstream) {
+    public FilterOperator(InputBinder input, RowSelector selector, BatchConsumer downstream) {
         this.input = input;
         this.selector = selector;
         this.downstream = downstream;
@@ -63,7 +64,7 @@ int getSelectedCount() {
         selection = selector.selectRows(rowCount);
         if (selection.count() > 0) {
             downstream.acceptBatch(selection.count());
-borrower.returnVectors();
+borrower.returnBuffers();
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.bullpen.runtime.stateless;
 
+import io.bullpen.runtime.BufferPool;
+import java.util.function.Supplier;
+
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -33,9 +36,10 @@ public final class LookupJoinOperator implements Operator {
     private final BatchConsumer matcher;
     private final FilterOperator filter;
     /** The table row of each input row, and after selection that of each output row. */
-    private final int[] matches = new int[Vector.BATCH_CAPACITY];
+    private final Supplier<int[]> matchBuffer;
 
-    private final int[] matchedRows = new int[Vector.BATCH_CAPACITY];
+private final Supplier<int[]> selectionBuffer;
+private final BufferPool.Borrower borrower;
     private final IntArrayList unmatchedRows = new IntArrayList();
     private int[] matchesByValueId = {};
     private final SequencedSet<String> droppedKeys = new LinkedHashSet<>();
@@ -46,6 +50,9 @@ public final class LookupJoinOperator implements Operator {
             PhysicalOperator.LookupJoin join, LookupTable table, ExpressionScope input, BatchConsumer downstream) {
         this.join = join;
         this.table = table;
+borrower = input.getPool().createBorrower();
+matchBuffer = borrower.bindIndexArray();
+selectionBuffer = borrower.bindIndexArray();
         keyColumns = new BoundColumns(join.keys(), input);
         filter = new FilterOperator(input, join.outer() ? this::selectAllRows : this::selectMatchedRows, downstream);
         Expression firstKey = join.keys().getFirst();
@@ -66,9 +73,10 @@ public final class LookupJoinOperator implements Operator {
         if (columnIndex < 0) {
             return filter.bindOutput(column);
         }
-        Vector joined = new Vector(column.type());
-        return () -> {
-            joined.gather(table.getColumn(columnIndex), matches, filter.getSelectedCount());
+        Supplier<Vector> target = borrower.bindVector(column.type());
+return () -> {
+Vector joined = target.get();
+joined.gather(table.getColumn(columnIndex), matchBuffer.get(), filter.getSelectedCount());
             for (int i = 0; i < unmatchedRows.size(); i++) {
                 joined.setMark(unmatchedRows.getInt(i), Vector.NULL);
             }
@@ -80,10 +88,11 @@ public final class LookupJoinOperator implements Operator {
     public void acceptBatch(int rowCount) {
         matcher.acceptBatch(rowCount);
         filter.acceptBatch(rowCount);
+borrower.returnBuffers();
     }
 
     private BatchConsumer createRowMatcher(BoundColumns keys) {
-        return rowCount -> table.getIndex().findRows(keys.readVectors(), rowCount, matches, 0);
+        return rowCount -> table.getIndex().findRows(keys.readVectors(), rowCount, matchBuffer.get(), 0);
     }
 
     private BatchConsumer createStringMatcher(DistinctStrings keys) {
@@ -93,6 +102,7 @@ public final class LookupJoinOperator implements Operator {
         });
         return rowCount -> {
             int[] valueIds = cursor.readValueIds();
+int[] matches = matchBuffer.get();
             for (int row = 0; row < rowCount; row++) {
                 matches[row] = matchesByValueId[valueIds[row]];
             }
@@ -100,6 +110,8 @@ public final class LookupJoinOperator implements Operator {
     }
 
     private RowSelector.Selection selectMatchedRows(int rowCount) {
+int[] matches = matchBuffer.get();
+int[] matchedRows = selectionBuffer.get();
 int signBits = 0;
 for (int row = 0; row < rowCount; row++) {
 signBits |= matches[row];
@@ -123,7 +135,7 @@ for (int row = 0; row < rowCount; row++) {
 
     private void sampleFirstDroppedKey(int matchedCount) {
         int row = IntStream.range(0, matchedCount)
-                .filter(index -> matchedRows[index] != index)
+                .filter(index -> selectionBuffer.get()[index] != index)
                 .findFirst()
                 .orElse(matchedCount);
         String key = Arrays.stream(keyColumns.readVectors())
@@ -140,13 +152,14 @@ for (int row = 0; row < rowCount; row++) {
     }
 
     private RowSelector.Selection selectAllRows(int rowCount) {
-        unmatchedRows.clear();
+        int[] matches = matchBuffer.get();
+unmatchedRows.clear();
         for (int row = 0; row < rowCount; row++) {
             if (matches[row] == RowIndex.NO_MATCH) {
                 matches[row] = 0;
                 unmatchedRows.add(row);
             }
-        }
-        return new RowSelector.Selection(matchedRows, rowCount);
+}
+return new RowSelector.Selection(RowSelector.Selection.listAllRows(), rowCount);
     }
 }

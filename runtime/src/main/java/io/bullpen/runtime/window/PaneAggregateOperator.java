@@ -31,7 +31,7 @@ public final class PaneAggregateOperator implements Operator {
 
     @Override
     public void acceptBatch(int rowCount) {
-        input.addBatch(table.assignGroups(rowCount), rowCount);
+        table.addBatch(rowCount, input);
     }
 
     @Override

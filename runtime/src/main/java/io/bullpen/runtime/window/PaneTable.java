@@ -1,5 +1,8 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.runtime.BufferPool;
+import java.util.function.Supplier;
+
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
@@ -28,8 +31,9 @@ final class PaneTable {
     private final BoundColumns keyColumns;
     private final ColumnReader timeColumn;
     private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
-    private final int[] rowKeyIds = new int[Vector.BATCH_CAPACITY];
-    private final int[] rowGroups = new int[Vector.BATCH_CAPACITY];
+    private final BufferPool.Borrower borrower;
+private final Supplier<int[]> keyIdBuffer;
+private final Supplier<int[]> groupBuffer;
 
     PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, List<AggregateCall> calls, InputBinder binder) {
         this.grid = grid;
@@ -39,6 +43,9 @@ final class PaneTable {
         aggregates = new AggregateTable(calls);
         keyColumns = new BoundColumns(keyExpressions, binder);
         timeColumn = binder.bind(PhysicalOperator.TIME);
+borrower = binder.getPool().createBorrower();
+keyIdBuffer = borrower.bindIndexArray();
+groupBuffer = borrower.bindIndexArray();
     }
 
     PaneGrid getGrid() {
@@ -53,8 +60,15 @@ final class PaneTable {
         return aggregates;
     }
 
-    /** Returns the group of each row of the current batch, in an array that the next call reuses. */
-    int[] assignGroups(int rowCount) {
+    /** Passes the group of each row of the current batch to {@code input}. */
+void addBatch(int rowCount, AggregateTable.Input input) {
+input.addBatch(assignGroups(rowCount), rowCount);
+borrower.returnBuffers();
+}
+
+private int[] assignGroups(int rowCount) {
+int[] rowKeyIds = keyIdBuffer.get();
+int[] rowGroups = groupBuffer.get();
         keys.internKeys(keyColumns.readVectors(), rowCount, rowKeyIds);
         long[] times = timeColumn.read().getWords();
         Pane pane = getOrCreatePane(grid.getPaneIndex(times[0]));

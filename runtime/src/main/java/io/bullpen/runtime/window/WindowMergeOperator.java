@@ -59,9 +59,10 @@ public final class WindowMergeOperator implements StatefulOperator {
 
     @Override
     public void acceptBatch(int rowCount) {
-        int[] groups = table.assignGroups(rowCount);
-        input.addBatch(groups, rowCount);
-        snapshots.markChanged(groups, rowCount);
+        table.addBatch(rowCount, (groups, _) -> {
+input.addBatch(groups, rowCount);
+snapshots.markChanged(groups, rowCount);
+});
     }
 
     @Override

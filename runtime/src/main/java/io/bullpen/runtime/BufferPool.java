@@ -1,0 +1,71 @@
+package io.bullpen.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.bullpen.data.SqlType;
+import java.util.function.Supplier;
+import io.bullpen.data.Vector;
+
+/**
+ * Lends buffers for the duration of a batch. A graph runs its branches one after another, so each branch writes to
+ * memory that the previous one left in the cache. With buffers of their own, 300 queries far exceed the L2 cache.
+ */
+public final class BufferPool {
+    private final Map<SqlType, Deque<Vector>> freeVectorsByType = new HashMap<>();
+    private final Deque<int[]> freeIndexArrays = new ArrayDeque<>();
+
+    public Borrower createBorrower() {
+        return new Borrower();
+    }
+
+    /** Its suppliers take a buffer with unspecified contents on their first call, and keep it until all are returned. */
+    public final class Borrower {
+        private @Nullable Loan<?> latestLoan;
+
+        public Supplier<Vector> bindVector(SqlType type) {
+            return new Loan<>(freeVectorsByType.computeIfAbsent(type, _ -> new ArrayDeque<>()), () -> new Vector(type));
+        }
+
+        /** Returns a supplier of an array with an element for each row of any batch. */
+        public Supplier<int[]> bindIndexArray() {
+            return new Loan<>(freeIndexArrays, () -> new int[Vector.BATCH_CAPACITY]);
+        }
+
+        public void returnBuffers() {
+            for (; latestLoan != null; latestLoan = latestLoan.previousLoan) {
+                latestLoan.returnBuffer();
+            }
+        }
+
+        private final class Loan<T> implements Supplier<T> {
+            private final Deque<T> freeBuffers;
+            private final Supplier<T> factory;
+            private @Nullable T buffer;
+            private @Nullable Loan<?> previousLoan;
+
+            Loan(Deque<T> freeBuffers, Supplier<T> factory) {
+                this.freeBuffers = freeBuffers;
+                this.factory = factory;
+            }
+
+            @Override
+            public T get() {
+                if (buffer == null) {
+                    buffer = freeBuffers.isEmpty() ? factory.get() : freeBuffers.pop();
+                    previousLoan = latestLoan;
+                    latestLoan = this;
+                }
+                return buffer;
+            }
+
+            void returnBuffer() {
+                freeBuffers.push(Objects.requireNonNull(buffer));
+                buffer = null;
+            }
+        }
+    }
+}
