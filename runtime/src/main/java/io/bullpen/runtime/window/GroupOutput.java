@@ -33,14 +33,11 @@ final class GroupOutput {
                             keyColumns.get(i).name(), keys.getColumn(i).getType()),
                     (groups, target) -> target.gather(keys.getColumn(keyIndex), groups.getKeyIds(), groups.size()));
         }
-        defineColumn(PhysicalOperator.TIME, (groups, target) -> fillVector(target, groups.size(), timeNanos));
-        defineColumn(PhysicalOperator.SEQUENCE, (groups, target) -> fillVector(target, groups.size(), SEQUENCE));
+        defineColumn(PhysicalOperator.TIME, (groups, target) -> target.fillRows(groups.size(), timeNanos));
+        defineColumn(PhysicalOperator.SEQUENCE, (groups, target) -> target.fillRows(groups.size(), SEQUENCE));
     }
 
-    static void fillVector(Vector target, int rowCount, long word) {
-        target.reset(rowCount);
-        Arrays.fill(target.getWords(), 0, rowCount, word);
-    }
+    
 
     /** Defines a column whose rows {@code computation} replaces for each batch. */
     void defineColumn(ColumnReference column, BiConsumer<GroupBatch, Vector> computation) {

@@ -104,7 +104,7 @@ snapshots.markChanged(groups, rowCount);
     }
 
     private void fillBoundary(Vector target, int rowCount, long paneIndex) {
-        GroupOutput.fillVector(target, rowCount, grid.getStartNanos(paneIndex));
+        target.fillRows(rowCount, grid.getStartNanos(paneIndex));
         if (!grid.isStartInRange(paneIndex)) {
             Arrays.fill(target.useMarks(), 0, rowCount, Vector.toMark(EvaluationError.OVERFLOW));
         }

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.data.Position;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -115,7 +117,10 @@ final class WindowSnapshots {
 
     private void restorePane(
             ByteReader source, GroupCodec.Decoder decoder, long paneIndex, StatefulOperator.KeyFilter filter) {
-        for (int count = source.readVarintAsInt(); count > 0; count = source.readVarintAsInt()) {
+        PaneGrid grid = table.getGrid();
+// Long.MIN_VALUE is the time of a group that has no value.
+Position paneStart = Position.atTime(grid.isStartInRange(paneIndex) ? grid.getStartNanos(paneIndex) : Long.MIN_VALUE + 1);
+for (int count = source.readVarintAsInt(); count > 0; count = source.readVarintAsInt()) {
             Vector[] keys = table.getKeys().readKeys(source, count);
             int[] rows = filter.selectKeys(keys, count);
             int[] keyIds = internRows(keys, rows);
@@ -128,7 +133,7 @@ final class WindowSnapshots {
                     newRows.add(rows[i]);
                 }
             }
-            decoder.readGroups(count, newRows.toIntArray(), groups);
+            decoder.readGroups(count, newRows.toIntArray(), groups, paneStart);
             markChanged(groups, newRows.size());
         }
     }

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.Position;
+
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -74,7 +76,13 @@ public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         }
     }
 
-    private int findCandidate(long[] times, long threshold, int start, int end) {
+    /** Replaces the position columns of {@code partials}. */
+static void fillPositions(Vector[] partials, int rowCount, Position position) {
+partials[1].fillRows(rowCount, position.timeNanos());
+partials[2].fillRows(rowCount, position.sequence());
+}
+
+private int findCandidate(long[] times, long threshold, int start, int end) {
 int row = start;
 while (row < end && (times[row] ^ orderMask) < threshold) {
 row++;

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.Position;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
  * header: | state count: varint | for each state: name count: varint | names |
  * groups: | for each state: byte count: varint | its partial columns, as by VectorCodec |
  * </pre>
+ *
+ * <p>FIRST_VALUE and LAST_VALUE omit their position. A snapshot is taken at a cut, so every row that a restored group
+ * still receives is later than the value, and the start of the pane compares with it as the position would.
  */
 public final class GroupCodec {
     private static final int[] ALL_ROWS =
@@ -45,7 +50,8 @@ public final class GroupCodec {
     public void writeGroups(ByteWriter target, int[] groups, int groupCount) {
         for (SharedAccumulator shared : accumulators) {
             buffer.setLength(0);
-            for (Vector partial : shared.computePartials(groups, groupCount)) {
+            shared.computePartials(groups, groupCount);
+for (Vector partial : listStoredPartials(shared)) {
                 VectorCodec.writeRows(buffer, partial, ALL_ROWS, groupCount);
             }
             target.writeSlice(buffer.toSlice());
@@ -73,21 +79,28 @@ public final class GroupCodec {
                     });
         }
         BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, restored);
-        return (writtenCount, rows, groups) -> {
+        return (writtenCount, rows, groups, paneStart) -> {
             List<ByteSlice> states =
                     Stream.generate(source::readSlice).limit(stateCount).toList();
             if (rows.length > 0) {
                 adder.addBatch(
-                        i -> readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, restored.get(i)),
+                        i -> readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i)),
                         groups,
                         rows.length);
             }
         };
     }
 
-    private static Vector[] readPartials(ByteSlice state, int writtenCount, int[] rows, SharedAccumulator shared) {
+    private static List<Vector> listStoredPartials(SharedAccumulator shared) {
+return shared.accumulator() instanceof FirstLastAccumulator ? List.of(shared.partials()[0]) : List.of(shared.partials());
+}
+
+private static Vector[] readPartials(ByteSlice state, int writtenCount, int[] rows, Position paneStart, SharedAccumulator shared) {
         ByteReader source = new ByteReader(state);
-        for (Vector partial : shared.partials()) {
+        if (shared.accumulator() instanceof FirstLastAccumulator) {
+FirstLastAccumulator.fillPositions(shared.partials(), rows.length, paneStart);
+}
+for (Vector partial : listStoredPartials(shared)) {
             Vector written = new Vector(partial.getType());
             VectorCodec.readRows(source, written, writtenCount);
             partial.gather(written, rows, rows.length);
@@ -99,6 +112,6 @@ public final class GroupCodec {
     @FunctionalInterface
     public interface Decoder {
         /** Reads the next {@code writtenCount} groups, and adds the one at {@code rows[i]} to {@code groups[i]}. */
-        void readGroups(int writtenCount, int[] rows, int[] groups);
+        void readGroups(int writtenCount, int[] rows, int[] groups, Position paneStart);
     }
 }
