@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * once. The row count travels separately. The word of a marked row is unspecified.
  */
 public final class Vector {
-    /** The most rows in a batch that passes between operators. A few dozen such columns fit the L2 cache. */
-    public static final int BATCH_CAPACITY = 4096;
+    /** The most rows in a batch that passes between operators. Each batch visits every operator of up to 1,000 queries. */
+    public static final int BATCH_CAPACITY = 16_384;
 
     public static final byte PRESENT = 0;
     public static final byte NULL = 1;

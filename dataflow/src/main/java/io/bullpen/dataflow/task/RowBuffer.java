@@ -25,6 +25,9 @@ final class RowBuffer implements AutoCloseable {
     /** Each this many bytes of a record count as one more row, so that row budgets also bound bytes. */
     private static final int BYTES_PER_WEIGHT = 256;
 
+    /** Is below the capacity of a batch, because a step gathers the rows of each chunk that it covers only in part. */
+    private static final int MAX_CHUNK_ROWS = 4096;
+
     private final StreamTable table;
     private final TaskSettings settings;
     private final int chunkCapacity;
@@ -46,7 +49,7 @@ final class RowBuffer implements AutoCloseable {
     RowBuffer(StreamTable table, TaskSettings settings) {
         this.table = table;
         this.settings = settings;
-        chunkCapacity = Math.min(Vector.BATCH_CAPACITY, settings.maxStepRows());
+        chunkCapacity = Math.min(MAX_CHUNK_ROWS, settings.maxStepRows());
         sampleStride = Math.max(1, settings.maxStepRows() / 256);
         fixedRowBytes = (table.columns().size() + 1) * Long.BYTES;
         selection = new int[chunkCapacity];

@@ -6,7 +6,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
 
 /**
- * Encodes the rows that were appended to a {@link RowHistory} and are still retained, in chunks of about one batch.
+ * Encodes the rows that were appended to a {@link RowHistory} and are still retained, in chunks of whole keys.
  *
  * <pre>
  * | has values: byte | chunks |
@@ -14,6 +14,9 @@ import io.bullpen.runtime.state.VectorCodec;
  * </pre>
  */
 final class HistoryCodec {
+    /** A chunk ends with the key that reaches this many rows, so this is part of the format. */
+    private static final int CHUNK_ROWS = 4096;
+
     private final RowHistory history;
     private final Vector chunk;
     private final RowIndexes rowIndexes = new RowIndexes();
@@ -31,7 +34,7 @@ final class HistoryCodec {
         while (next < changes.size()) {
             chunk.reset(0);
             int rowCount = 0;
-            for (; next < changes.size() && rowCount < Vector.BATCH_CAPACITY; next++) {
+            for (; next < changes.size() && rowCount < CHUNK_ROWS; next++) {
                 int keyId = changes.keyIds()[next];
                 int size = history.getKeySize(keyId);
                 target.writeVarint(size);
@@ -63,7 +66,7 @@ rowCount += newRowCount;
         while (next < changes.size()) {
             int first = next;
             int rowCount = 0;
-            for (; next < changes.size() && rowCount < Vector.BATCH_CAPACITY; next++) {
+            for (; next < changes.size() && rowCount < CHUNK_ROWS; next++) {
                 sizes[next] = source.readVarintAsInt();
                 rowCount += changes.countNewRows(next, sizes[next]);
             }
