@@ -162,12 +162,12 @@ public final class Vector {
     }
 
     /** Replaces the contents with {@code rowCount} copies of {@code word}. */
-public void fillRows(int rowCount, long word) {
-reset(rowCount);
-Arrays.fill(words, 0, rowCount, word);
-}
+    public void fillRows(int rowCount, long word) {
+        reset(rowCount);
+        Arrays.fill(words, 0, rowCount, word);
+    }
 
-/** Replaces the contents with the first {@code count} of {@code rows} of {@code source}. */
+    /** Replaces the contents with the first {@code count} of {@code rows} of {@code source}. */
     public void gather(Vector source, int[] rows, int count) {
         reset(count);
         append(0, source, rows, count);

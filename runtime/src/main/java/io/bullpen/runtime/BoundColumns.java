@@ -19,7 +19,8 @@ public final class BoundColumns {
         for (int i = 0; i < readers.length; i++) {
             vectors[i] = readers[i].read();
         }
-        return vectors; }
+        return vectors;
+    }
 
     public boolean hasErrors(int rowCount) {
         for (Vector column : readVectors()) {

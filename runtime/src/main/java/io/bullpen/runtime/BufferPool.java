@@ -1,14 +1,14 @@
 package io.bullpen.runtime;
 
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.bullpen.data.SqlType;
 import java.util.function.Supplier;
-import io.bullpen.data.Vector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lends buffers for the duration of a batch. A graph runs its branches one after another, so each branch writes to

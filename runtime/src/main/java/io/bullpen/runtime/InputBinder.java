@@ -8,8 +8,8 @@ public interface InputBinder {
     /** Returns a reader of {@code expression}. Operators with the same input share the work for equal expressions. */
     ColumnReader bind(Expression expression);
 
-/** Returns the pool that the operator shares with others. By default there are none. */
-default BufferPool getPool() {
-return new BufferPool();
-}
+    /** Returns the pool that the operator shares with others. By default there are none. */
+    default BufferPool getPool() {
+        return new BufferPool();
+    }
 }

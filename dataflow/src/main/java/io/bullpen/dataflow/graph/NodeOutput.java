@@ -1,7 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.function.Function;
-
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -14,6 +12,7 @@ import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a plan node produces, as its consumers see them. It precedes the operator, which pushes batches to it. */
@@ -36,15 +35,20 @@ final class NodeOutput {
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
         ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
-        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), binder -> new ExpressionScope(binder, List.of()));
+        return new NodeOutput(
+                0,
+                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn),
+                binder -> new ExpressionScope(binder, List.of()));
     }
 
     /** Returns the output of an {@code operator} that consumes these rows. */
     NodeOutput deriveOutput(PhysicalOperator operator) {
-        List<Expression> precomputed = operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of();
-return new NodeOutput(
-operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
-                lineage.deriveAfter(operator), binder -> scope.deriveScope(binder, precomputed));
+        List<Expression> precomputed =
+                operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of();
+        return new NodeOutput(
+                operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
+                lineage.deriveAfter(operator),
+                binder -> scope.deriveScope(binder, precomputed));
     }
 
     /** Returns an output with the same columns, whose consumers run {@code stageOffset} stages later. */

@@ -1,12 +1,11 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.BufferPool;
-
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import java.util.HashSet;
@@ -31,12 +30,12 @@ final class OperatorLinks implements InputBinder, BatchConsumer {
     }
 
     @Override
-public BufferPool getPool() {
-return input.getScope().getPool();
-}
+    public BufferPool getPool() {
+        return input.getScope().getPool();
+    }
 
-@Override
-public void acceptBatch(int rowCount) {
+    @Override
+    public void acceptBatch(int rowCount) {
         downstream.acceptBatch(rowCount);
     }
 

@@ -1,26 +1,26 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.Column;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Call;
-import io.bullpen.data.Column;
-import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.plan.expression.Expressions;
-import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.stateless.FilterOperator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.bullpen.runtime.Operator;
-import io.bullpen.plan.physical.PhysicalNode;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.expression.RowSelector;
-import io.bullpen.plan.physical.StandingQuery;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the outputs of a graph under construction that can use the same {@link SharedRecords}. */
 final class OutputSharing {
@@ -33,9 +33,15 @@ final class OutputSharing {
     private record SourceRows(ExpressionScope scope, Supplier<int[]> selectedRows) {}
 
     /** Everything that determines the bytes of a row of {@code scope}. */
-    private record Layout(ExpressionScope scope, List<Expression> keys, List<Expression> columns, List<Column> schema, DataFormat format) {}
+    private record Layout(
+            ExpressionScope scope,
+            List<Expression> keys,
+            List<Expression> columns,
+            List<Column> schema,
+            DataFormat format) {}
 
-    private record Computation(AggregateFunction function, @Nullable Expression argument, Frame frame) {}
+    private record Computation(
+            AggregateFunction function, @Nullable Expression argument, Frame frame) {}
 
     /** Takes note of a node, before any of its consumers. */
     void addOperator(PhysicalNode node, NodeOutput input, Operator operator) {
@@ -45,8 +51,10 @@ final class OutputSharing {
             Map<Computation, Expression> firstColumns = new HashMap<>();
             for (PhysicalOperator.StartedCall started : over.calls()) {
                 AggregateCall call = started.call().aggregate();
-                var computation = new Computation(call.function(), call.argument(), started.call().frame());
-                canonicalColumns.put(call.toReference(), firstColumns.computeIfAbsent(computation, _ -> call.toReference()));
+                var computation = new Computation(
+                        call.function(), call.argument(), started.call().frame());
+                canonicalColumns.put(
+                        call.toReference(), firstColumns.computeIfAbsent(computation, _ -> call.toReference()));
             }
         }
     }
@@ -56,9 +64,17 @@ final class OutputSharing {
         if (Stream.concat(plan.keys().stream(), plan.columns().stream()).anyMatch(Call.class::isInstance)) {
             return null;
         }
-        SourceRows rows = filterInputsByNodeId.getOrDefault(node.inputId(), new SourceRows(input.getScope(), RowSelector.Selection::listAllRows));
+        SourceRows rows = filterInputsByNodeId.getOrDefault(
+                node.inputId(), new SourceRows(input.getScope(), RowSelector.Selection::listAllRows));
         StandingQuery query = plan.query();
-        var layout = new Layout(rows.scope(), plan.keys(), Expressions.substituteAll(plan.columns(), canonicalColumns), query.plan().columns(), query.format());
-        return recordsByLayout.computeIfAbsent(layout, _ -> new SharedRecords(plan, rows.scope())).createView(plan, rows.selectedRows());
+        var layout = new Layout(
+                rows.scope(),
+                plan.keys(),
+                Expressions.substituteAll(plan.columns(), canonicalColumns),
+                query.plan().columns(),
+                query.format());
+        return recordsByLayout
+                .computeIfAbsent(layout, _ -> new SharedRecords(plan, rows.scope()))
+                .createView(plan, rows.selectedRows());
     }
 }

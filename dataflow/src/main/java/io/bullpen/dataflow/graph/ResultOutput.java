@@ -1,16 +1,12 @@
 package io.bullpen.dataflow.graph;
 
-import org.jspecify.annotations.Nullable;
-
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
-import io.bullpen.data.Vector;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
@@ -18,11 +14,10 @@ import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.expression.RowSelector;
 import io.bullpen.runtime.stateless.ErrorFreeSelector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@link PhysicalOperator.Output}: encodes each result row without an error into the buffer of its partition. */
 final class ResultOutput implements BatchConsumer {
-    
 
     private final int partitionCount;
     private final BoundColumns keys;
@@ -33,11 +28,15 @@ final class ResultOutput implements BatchConsumer {
     private final RowEncoder encoder;
     private final OutputBuffers buffers;
     private final SharedRecords.@Nullable View shared;
-private int[] partitions = {};
+    private int[] partitions = {};
 
     ResultOutput(
-            PhysicalOperator.Output plan, NodeOutput input, RowErrorListener errorListener, OutputBuffers buffers, SharedRecords.@Nullable View shared) {
-this.shared = shared;
+            PhysicalOperator.Output plan,
+            NodeOutput input,
+            RowErrorListener errorListener,
+            OutputBuffers buffers,
+            SharedRecords.@Nullable View shared) {
+        this.shared = shared;
         this.buffers = buffers;
         partitionCount = plan.query().partitionCount();
         keys = new BoundColumns(plan.keys(), input.getScope());
@@ -47,41 +46,43 @@ this.shared = shared;
         routingKeys = new BoundColumns(routing.keys(), input.getScope());
         router = new Router(routing);
         encoder = createEncoder(plan);
-}
+    }
 
-static RowEncoder createEncoder(PhysicalOperator.Output plan) {
-return RowEncoder.create(plan.query().format(), plan.query().plan().columns(),
+    static RowEncoder createEncoder(PhysicalOperator.Output plan) {
+        return RowEncoder.create(
+                plan.query().format(),
+                plan.query().plan().columns(),
                 plan.keys().stream().map(Expression::type).toList());
     }
 
     @Override
     public void acceptBatch(int rowCount) {
         ByteWriter[] writers = buffers.openWriters();
-if (shared != null && shared.isUsable()) {
-assignPartitions(RowSelector.Selection.listAllRows(), rowCount, rowCount);
-shared.appendRecords(rowCount, partitions, writers);
-return;
-}
-RowSelector.Selection selection = errorFreeRows.selectRows(rowCount);
+        if (shared != null && shared.isUsable()) {
+            assignPartitions(RowSelector.Selection.listAllRows(), rowCount, rowCount);
+            shared.appendRecords(rowCount, partitions, writers);
+            return;
+        }
+        RowSelector.Selection selection = errorFreeRows.selectRows(rowCount);
         int count = selection.count();
         int[] rows = selection.listRows(rowCount);
         assignPartitions(rows, count, rowCount);
-encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
-}
+        encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
+    }
 
-/** Fills {@code partitions} for the first {@code count} of {@code rows}, and counts them in {@code buffers}. */
-private void assignPartitions(int[] rows, int count, int rowCount) {
-partitions = IntArrays.grow(partitions, rowCount, 0);
-if (partitionCount == 1) {
-buffers.addRowCount(0, count);
-return;
-}
-int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
+    /** Fills {@code partitions} for the first {@code count} of {@code rows}, and counts them in {@code buffers}. */
+    private void assignPartitions(int[] rows, int count, int rowCount) {
+        partitions = IntArrays.grow(partitions, rowCount, 0);
+        if (partitionCount == 1) {
+            buffers.addRowCount(0, count);
+            return;
+        }
+        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             partitions[row] = KeyGroups.getOwner(keyGroups[row], partitionCount);
             buffers.addRowCount(partitions[row], 1);
-}
+        }
     }
 
     /**

@@ -1,13 +1,13 @@
 package io.bullpen.dataflow.graph;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 
-import java.util.Arrays;
-import io.bullpen.runtime.BoundColumns;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.formats.RowEncoder;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.expression.ExpressionScope;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /**

@@ -1,14 +1,12 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.runtime.BufferPool;
-
-import io.bullpen.runtime.state.StringInterner;
-
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.state.StringInterner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
@@ -26,13 +24,13 @@ public final class DistinctStrings {
     private final ColumnReader column;
     private final Supplier<int[]> batchValueIds;
     private final Vector newValues = new Vector(SqlType.VARCHAR);
-    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, List.of(), false, new BufferPool());
+    private final ExpressionScope newValueScope =
+            new ExpressionScope(_ -> () -> newValues, List.of(), false, new BufferPool());
     /** A key is a mark, or a dictionary code plus {@link #MARK_COUNT}. */
     private final IntArrayList keysByValueId = new IntArrayList();
     /** Holds the ID plus 1, or 0 for a key that has not occurred. */
     private int[] valueIdsByKey = {};
 
-    
     private long restartCount;
     private boolean restartRequested;
 
@@ -77,12 +75,13 @@ public final class DistinctStrings {
         int rowCount = scope.getRowCount();
         valueIdsByKey = IntArrays.grow(valueIdsByKey, MARK_COUNT + dictionary.size());
         long[] codes = strings.getWords();
-        if (!strings.hasMarks() && StringInterner.tryTranslateCodes(codes, rowCount, valueIdsByKey, MARK_COUNT, valueIds)) {
-return valueIds;
-}
-for (int row = 0; row < rowCount; row++) {
-int mark = strings.getMark(row);
-int key = mark | ((MARK_COUNT + (int) codes[row]) & ((mark - 1) >> 31));
+        if (!strings.hasMarks()
+                && StringInterner.tryTranslateCodes(codes, rowCount, valueIdsByKey, MARK_COUNT, valueIds)) {
+            return valueIds;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            int mark = strings.getMark(row);
+            int key = mark | ((MARK_COUNT + (int) codes[row]) & ((mark - 1) >> 31));
             if (valueIdsByKey[key] == 0) {
                 keysByValueId.add(key);
                 valueIdsByKey[key] = keysByValueId.size();

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.runtime.BufferPool;
-
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -9,6 +7,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import java.util.ArrayList;
@@ -28,8 +27,8 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     private final InputBinder source;
     private final Collection<Expression> precomputed;
     private final boolean cachesStrings;
-private final BufferPool pool;
-private final BufferPool.Borrower borrower;
+    private final BufferPool pool;
+    private final BufferPool.Borrower borrower;
     private final List<BatchConsumer> consumers = new ArrayList<>();
     private final Map<Expression, ColumnReader> readers = new HashMap<>();
     private final Map<Expression, DoubleSupplier> magnitudeBounds = new HashMap<>();
@@ -47,19 +46,19 @@ private final BufferPool.Borrower borrower;
         this.source = source;
         this.precomputed = precomputed;
         this.cachesStrings = cachesStrings;
-this.pool = pool;
-borrower = pool.createBorrower();
-}
+        this.pool = pool;
+        borrower = pool.createBorrower();
+    }
 
-/** Returns the scope of another operator of the same task, which shares the {@link BufferPool}. */
-public ExpressionScope deriveScope(InputBinder otherSource, Collection<Expression> otherPrecomputed) {
-return new ExpressionScope(otherSource, otherPrecomputed, cachesStrings, pool);
-}
+    /** Returns the scope of another operator of the same task, which shares the {@link BufferPool}. */
+    public ExpressionScope deriveScope(InputBinder otherSource, Collection<Expression> otherPrecomputed) {
+        return new ExpressionScope(otherSource, otherPrecomputed, cachesStrings, pool);
+    }
 
-@Override
-public BufferPool getPool() {
-return pool;
-}
+    @Override
+    public BufferPool getPool() {
+        return pool;
+    }
 
     public void addConsumer(BatchConsumer consumer) {
         consumers.add(consumer);
@@ -71,8 +70,8 @@ return pool;
         batchNumber++;
         for (BatchConsumer consumer : consumers) {
             consumer.acceptBatch(rowCount);
-}
-borrower.returnBuffers();
+        }
+        borrower.returnBuffers();
     }
 
     @Override
@@ -89,13 +88,15 @@ borrower.returnBuffers();
     /** Returns the distinct values of a VARCHAR expression. */
     public DistinctStrings bindDistinctStrings(Expression expression) {
         ColumnReader reader = bind(expression);
-        return distinctStrings.computeIfAbsent(expression, _ -> new DistinctStrings(this, reader, borrower.bindIndexArray()));
+        return distinctStrings.computeIfAbsent(
+                expression, _ -> new DistinctStrings(this, reader, borrower.bindIndexArray()));
     }
 
     /** Returns a selector of the rows for which {@code predicate} is TRUE. */
     public RowSelector bindPredicate(Expression predicate, RowErrorListener errorListener) {
         BufferPool.Borrower conditionBorrower = pool.createBorrower();
-RowSelector selector = new PredicateSelector(createReader(predicate, conditionBorrower), conditionBorrower, errorListener);
+        RowSelector selector =
+                new PredicateSelector(createReader(predicate, conditionBorrower), conditionBorrower, errorListener);
         ColumnReference column = findOnlyStringColumn(predicate);
         if (column == null) {
             return selector;
@@ -150,7 +151,9 @@ RowSelector selector = new PredicateSelector(createReader(predicate, conditionBo
             return new CachedStringExpression(this, bindDistinctStrings(column), call);
         }
         ColumnReader general = new KernelReader(this, call);
-        return Fusion.isFusible(call) ? new FusedExpression(this, call, general, resultBorrower.bindVector(call.type())) : general;
+        return Fusion.isFusible(call)
+                ? new FusedExpression(this, call, general, resultBorrower.bindVector(call.type()))
+                : general;
     }
 
     private @Nullable ColumnReference findOnlyStringColumn(Expression expression) {

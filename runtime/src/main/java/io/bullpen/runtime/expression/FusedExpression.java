@@ -1,11 +1,10 @@
 package io.bullpen.runtime.expression;
 
-import java.util.function.Supplier;
-
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a tree of calls in one generated loop, or with a fallback for a batch that the loop cannot handle. */
@@ -45,7 +44,7 @@ final class FusedExpression implements ColumnReader {
         }
         int rowCount = scope.getRowCount();
         Vector result = resultSupplier.get();
-result.reset(rowCount);
+        result.reset(rowCount);
         loop.computeRows(inputWords, program.parameters(), result.getWords(), rowCount);
         VectorRows.mergeMarks(columns, rowCount, result);
         return result;

@@ -1,8 +1,7 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.runtime.BufferPool;
-
 import io.bullpen.data.Vector;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
@@ -10,14 +9,14 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 final class PredicateSelector implements RowSelector {
     private static final int BLOCK_ROWS = 8;
 
-private final ColumnReader predicate;
+    private final ColumnReader predicate;
     private final BufferPool.Borrower borrower;
-private final RowErrorListener errorListener;
+    private final RowErrorListener errorListener;
     private int[] rows = {};
 
     /** Creates a selector that returns the buffers of {@code borrower} as soon as it has read {@code predicate}. */
-PredicateSelector(ColumnReader predicate, BufferPool.Borrower borrower, RowErrorListener errorListener) {
-this.borrower = borrower;
+    PredicateSelector(ColumnReader predicate, BufferPool.Borrower borrower, RowErrorListener errorListener) {
+        this.borrower = borrower;
         this.predicate = predicate;
         this.errorListener = errorListener;
     }
@@ -30,29 +29,29 @@ this.borrower = borrower;
                 ? selectMarked(conditions, rowCount)
                 : selectPlain(conditions.getWords(), rowCount, rows);
         borrower.returnBuffers();
-return new Selection(rows, count);
+        return new Selection(rows, count);
     }
 
     /** Skips blocks without a TRUE row, which are the rule for an alert. Has no branch per row. */
-private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
-int count = 0;
-int first = 0;
-for (; first <= rowCount - BLOCK_ROWS; first += BLOCK_ROWS) {
-long any = 0;
-for (int i = 0; i < BLOCK_ROWS; i++) {
-any |= conditions[first + i];
-}
-if (any != 0) {
-for (int i = 0; i < BLOCK_ROWS; i++) {
-rows[count] = first + i;
-count += (int) conditions[first + i];
-}
-}
-}
-for (int row = first; row < rowCount; row++) {
-rows[count] = row;
-count += (int) conditions[row];
-}
+    private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
+        int count = 0;
+        int first = 0;
+        for (; first <= rowCount - BLOCK_ROWS; first += BLOCK_ROWS) {
+            long any = 0;
+            for (int i = 0; i < BLOCK_ROWS; i++) {
+                any |= conditions[first + i];
+            }
+            if (any != 0) {
+                for (int i = 0; i < BLOCK_ROWS; i++) {
+                    rows[count] = first + i;
+                    count += (int) conditions[first + i];
+                }
+            }
+        }
+        for (int row = first; row < rowCount; row++) {
+            rows[count] = row;
+            count += (int) conditions[row];
+        }
         return count;
     }
 

@@ -1,7 +1,7 @@
 package io.bullpen.runtime.expression;
 
-import java.util.stream.IntStream;
 import io.bullpen.data.Vector;
+import java.util.stream.IntStream;
 
 /** Decides which rows of a batch pass a filter. */
 @FunctionalInterface
@@ -14,16 +14,17 @@ public interface RowSelector {
      * the batch is selected.
      */
     record Selection(int[] rows, int count) {
-private static final int[] ALL_ROWS = IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
+        private static final int[] ALL_ROWS =
+                IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
-/** Returns a read-only array in which element i is i. */
-public static int[] listAllRows() {
-return ALL_ROWS;
-}
+        /** Returns a read-only array in which element i is i. */
+        public static int[] listAllRows() {
+            return ALL_ROWS;
+        }
 
-/** Returns the indexes of the selected rows, also if they are all {@code batchRowCount} rows. */
-public int[] listRows(int batchRowCount) {
-return count == batchRowCount ? ALL_ROWS : rows;
-}
-}
+        /** Returns the indexes of the selected rows, also if they are all {@code batchRowCount} rows. */
+        public int[] listRows(int batchRowCount) {
+            return count == batchRowCount ? ALL_ROWS : rows;
+        }
+    }
 }

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.over;
 
-import java.util.SequencedMap;
-
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
@@ -18,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,10 +74,10 @@ final class ArgumentSeries {
     void beginBlock() {
         values.beginBlock(input == null ? null : input.read());
         int minVisibleCount = 0;
-for (CallStart start : starts.sequencedValues().reversed()) {
-minVisibleCount = start.beginBlock(values.history, minVisibleCount);
-}
-columns.forEach(FrameColumn::beginBlock);
+        for (CallStart start : starts.sequencedValues().reversed()) {
+            minVisibleCount = start.beginBlock(values.history, minVisibleCount);
+        }
+        columns.forEach(FrameColumn::beginBlock);
     }
 
     /** Replaces {@link #beginBlock} if no result will be read. */
@@ -160,7 +159,7 @@ columns.forEach(FrameColumn::beginBlock);
 
     private void createColumns() {
         FrameBounds.Buffers buffers = new FrameBounds.Buffers();
-PrefixAggregates aggregates = new PrefixAggregates(values);
+        PrefixAggregates aggregates = new PrefixAggregates(values);
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
             OverCall call = started.call();

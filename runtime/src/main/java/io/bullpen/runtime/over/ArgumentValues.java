@@ -49,13 +49,13 @@ final class ArgumentValues {
     Vector createVector(SqlType vectorType) {
         Vector vector = new Vector(vectorType);
         resetVector(vector, 1);
-return vector;
-}
+        return vector;
+    }
 
-void resetVector(Vector vector, int capacity) {
-vector.setDictionary(strings.vector.getDictionary());
-vector.reset(capacity);
-}
+    void resetVector(Vector vector, int capacity) {
+        vector.setDictionary(strings.vector.getDictionary());
+        vector.reset(capacity);
+    }
 
     /** Overwrites {@code row} of {@code target} with the value at a position of {@code run}. */
     void loadValue(int run, int position, Vector target, int row) {

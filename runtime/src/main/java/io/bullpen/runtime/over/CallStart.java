@@ -1,8 +1,8 @@
 package io.bullpen.runtime.over;
-import io.bullpen.plan.expression.Frame;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.plan.expression.Frame;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** The number of rows that each key had when the calls with one start time entered the plan. */
@@ -11,10 +11,10 @@ final class CallStart {
 
     private final KeyRuns runs;
     private long[] hiddenCounts = {};
-private long maxPrecedingRows;
+    private long maxPrecedingRows;
 
-/** No key of the current block has a hidden row among this many of its latest retained rows. */
-private int minVisibleCount;
+    /** No key of the current block has a hidden row among this many of its latest retained rows. */
+    private int minVisibleCount;
 
     CallStart(KeyRuns runs) {
         this.runs = runs;
@@ -28,38 +28,40 @@ private int minVisibleCount;
     }
 
     /** Returns the most earlier rows that {@code frame} can hold. */
-private static long countPrecedingRows(Frame frame) {
-return frame.unit() == Frame.Unit.ROWS && frame.preceding() != Frame.UNBOUNDED ? frame.preceding() : Integer.MAX_VALUE;
-}
+    private static long countPrecedingRows(Frame frame) {
+        return frame.unit() == Frame.Unit.ROWS && frame.preceding() != Frame.UNBOUNDED
+                ? frame.preceding()
+                : Integer.MAX_VALUE;
+    }
 
-void addFrame(Frame frame) {
-maxPrecedingRows = Math.max(maxPrecedingRows, countPrecedingRows(frame));
-}
+    void addFrame(Frame frame) {
+        maxPrecedingRows = Math.max(maxPrecedingRows, countPrecedingRows(frame));
+    }
 
-/**
- * Computes and returns {@link #minVisibleCount}. The value of a later start is a lower bound of it, which usually
- * suffices, so that one pass over the runs serves all starts.
- */
-int beginBlock(RowHistory history, int laterMinVisibleCount) {
-minVisibleCount = laterMinVisibleCount;
-if (minVisibleCount < maxPrecedingRows) {
-minVisibleCount = Integer.MAX_VALUE;
-for (int run = 0; hiddenCounts.length > 0 && run < runs.runCount; run++) {
-int visibleCount = countVisibleRows(runs.runKeyIds[run], history.getRunSize(run));
-if (visibleCount < history.getRunSize(run)) {
-minVisibleCount = Math.min(minVisibleCount, visibleCount);
-}
-}
-}
-return minVisibleCount;
-}
+    /**
+     * Computes and returns {@link #minVisibleCount}. The value of a later start is a lower bound of it, which usually
+     * suffices, so that one pass over the runs serves all starts.
+     */
+    int beginBlock(RowHistory history, int laterMinVisibleCount) {
+        minVisibleCount = laterMinVisibleCount;
+        if (minVisibleCount < maxPrecedingRows) {
+            minVisibleCount = Integer.MAX_VALUE;
+            for (int run = 0; hiddenCounts.length > 0 && run < runs.runCount; run++) {
+                int visibleCount = countVisibleRows(runs.runKeyIds[run], history.getRunSize(run));
+                if (visibleCount < history.getRunSize(run)) {
+                    minVisibleCount = Math.min(minVisibleCount, visibleCount);
+                }
+            }
+        }
+        return minVisibleCount;
+    }
 
-/** Returns false if {@code frame} reaches no hidden row in the current block. */
-boolean mayShorten(Frame frame) {
-return minVisibleCount < countPrecedingRows(frame);
-}
+    /** Returns false if {@code frame} reaches no hidden row in the current block. */
+    boolean mayShorten(Frame frame) {
+        return minVisibleCount < countPrecedingRows(frame);
+    }
 
-void clearKey(int keyId) {
+    void clearKey(int keyId) {
         if (keyId < hiddenCounts.length) {
             hiddenCounts[keyId] = 0;
         }

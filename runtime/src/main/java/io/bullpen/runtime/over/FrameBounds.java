@@ -27,7 +27,7 @@ final class FrameBounds {
         this.callStart = callStart;
         this.buffers = buffers;
         callStart.addFrame(frame);
-runs = values.runs;
+        runs = values.runs;
         history = values.history;
         range = frame.unit() == Frame.Unit.RANGE && !isUnbounded() ? times.getOrCreateRange(frame.preceding()) : null;
     }
@@ -37,15 +37,15 @@ runs = values.runs;
     }
 
     /** Returns false if the start of the call shortens no frame of the block. */
-boolean mayBeShortened() {
-return callStart.mayShorten(frame);
-}
+    boolean mayBeShortened() {
+        return callStart.mayShorten(frame);
+    }
 
-Frame getFrame() {
-return frame;
-}
+    Frame getFrame() {
+        return frame;
+    }
 
-/** Returns an upper bound on the rows in any bounded frame so far. */
+    /** Returns an upper bound on the rows in any bounded frame so far. */
     long getMaxFrameRows() {
         return range != null ? range.getMaxFrameRows() : frame.preceding() + 1;
     }
@@ -59,7 +59,7 @@ return frame;
     int[] computeStarts() {
         buffers.starts = IntArrays.grow(buffers.starts, runs.rowCount);
         int[] starts = buffers.starts;
-int[] firstVisible = computeFirstVisible();
+        int[] firstVisible = computeFirstVisible();
         for (int row = 0; row < runs.rowCount; row++) {
             starts[row] = Math.max(getNominalStart(row), firstVisible[runs.runsByRow[row]]);
         }
@@ -67,16 +67,16 @@ int[] firstVisible = computeFirstVisible();
     }
 
     /** Returns the position before which no frame of each run starts, in an array that the next call overwrites. */
-int[] computeFirstVisible() {
-buffers.firstVisible = IntArrays.grow(buffers.firstVisible, runs.runCount);
-int[] firstVisible = buffers.firstVisible;
-for (int run = 0; run < runs.runCount; run++) {
-firstVisible[run] = getFirstVisible(run);
-}
-return firstVisible;
-}
+    int[] computeFirstVisible() {
+        buffers.firstVisible = IntArrays.grow(buffers.firstVisible, runs.runCount);
+        int[] firstVisible = buffers.firstVisible;
+        for (int run = 0; run < runs.runCount; run++) {
+            firstVisible[run] = getFirstVisible(run);
+        }
+        return firstVisible;
+    }
 
-/** Returns the first position of the bounded frame of the first row of {@code run}. */
+    /** Returns the first position of the bounded frame of the first row of {@code run}. */
     int getFirstStart(int run) {
         return Math.max(getNominalStart(runs.runStarts[run]), getFirstVisible(run));
     }
@@ -87,6 +87,6 @@ return firstVisible;
 
     private int getFirstVisible(int run) {
         int size = history.getRunSize(run);
-return runs.runStarts[run] - (mayBeShortened() ? callStart.countVisibleRows(runs.runKeyIds[run], size) : size);
+        return runs.runStarts[run] - (mayBeShortened() ? callStart.countVisibleRows(runs.runKeyIds[run], size) : size);
     }
 }

@@ -1,12 +1,11 @@
 package io.bullpen.runtime.over;
 
-import java.util.function.Supplier;
-
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.runtime.ColumnReader;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,12 @@ final class FrameColumn implements ColumnReader {
 
     private @Nullable Vector current;
 
-    FrameColumn(OverCall call, ArgumentValues values, PrefixAggregates aggregates, FrameBounds bounds, @Nullable FrameColumn earliest) {
+    FrameColumn(
+            OverCall call,
+            ArgumentValues values,
+            PrefixAggregates aggregates,
+            FrameBounds bounds,
+            @Nullable FrameColumn earliest) {
         this.call = call;
         this.values = values;
         this.bounds = bounds;
@@ -67,17 +71,17 @@ final class FrameColumn implements ColumnReader {
             return earliest.read();
         }
         Vector result = resultBuffer.get();
-values.resetVector(result, values.runs.rowCount);
+        values.resetVector(result, values.runs.rowCount);
         if (needsAccumulators()) {
             accumulateRuns(result);
             return result;
         }
         switch (call.aggregate().function()) {
-case COUNT -> aggregates.countValues(bounds, result.getWords());
-case SUM -> aggregates.computeSums(bounds, result);
-case AVG -> aggregates.computeAverages(bounds, result);
-case LAG -> loadFirstValues(bounds.computeStarts(), call.frame().preceding(), result);
-default -> loadFirstValues(bounds.computeStarts(), 0, result);
+            case COUNT -> aggregates.countValues(bounds, result.getWords());
+            case SUM -> aggregates.computeSums(bounds, result);
+            case AVG -> aggregates.computeAverages(bounds, result);
+            case LAG -> loadFirstValues(bounds.computeStarts(), call.frame().preceding(), result);
+            default -> loadFirstValues(bounds.computeStarts(), 0, result);
         }
         return result;
     }

@@ -40,8 +40,8 @@ final class HistoryCodec {
                 target.writeVarint(size);
                 chunk.ensureCapacity(rowCount + size);
                 int newRowCount = changes.countNewRows(next, size);
-history.loadValues(keyId, newRowCount, chunk, rowCount);
-rowCount += newRowCount;
+                history.loadValues(keyId, newRowCount, chunk, rowCount);
+                rowCount += newRowCount;
             }
             if (history.hasValues()) {
                 VectorCodec.writeRows(target, chunk, rowIndexes.listRows(0, rowCount), rowCount);

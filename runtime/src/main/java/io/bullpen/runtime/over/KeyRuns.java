@@ -1,9 +1,8 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.runtime.BufferPool;
-
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.state.KeyTable;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
@@ -12,10 +11,10 @@ import java.util.List;
 final class KeyRuns {
     final KeyTable keys;
     /** Lends buffers until the end of the block. */
-final BufferPool.Borrower borrower;
+    final BufferPool.Borrower borrower;
 
-int rowCount;
-int runCount;
+    int rowCount;
+    int runCount;
     int[] runKeyIds = {};
 
     /** The first row of each run, followed by {@link #rowCount}. */
@@ -26,7 +25,7 @@ int runCount;
     private long[] keyRowCounts = {};
 
     KeyRuns(List<SqlType> keyTypes, BufferPool pool) {
-borrower = pool.createBorrower();
+        borrower = pool.createBorrower();
         keys = new KeyTable(keyTypes);
     }
 
@@ -44,7 +43,7 @@ borrower = pool.createBorrower();
     }
 
     void finishBlock() {
-borrower.returnBuffers();
+        borrower.returnBuffers();
         for (int run = 0; run < runCount; run++) {
             addRows(runKeyIds[run], runStarts[run + 1] - runStarts[run]);
         }

@@ -1,14 +1,12 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.data.SqlType;
-import java.util.function.Supplier;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-
-import java.util.Arrays;
 import io.bullpen.data.Decimals;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.runtime.expression.MagnitudeBounds;
-import io.bullpen.data.Vector;
+import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** COUNT, and SUM and AVG of exact numbers, as differences of prefix sums. Requires that each sum fits a word. */
 final class PrefixAggregates {
@@ -22,7 +20,7 @@ final class PrefixAggregates {
 
     PrefixAggregates(ArgumentValues values) {
         this.values = values;
-countBuffer = values.runs.borrower.bindVector(SqlType.BIGINT);
+        countBuffer = values.runs.borrower.bindVector(SqlType.BIGINT);
     }
 
     void countValues(FrameBounds bounds, long[] target) {
@@ -40,10 +38,11 @@ countBuffer = values.runs.borrower.bindVector(SqlType.BIGINT);
 
     void computeSums(FrameBounds bounds, Vector target) {
         countBuffer.get().reset(values.runs.rowCount);
-long[] counts = countBuffer.get().getWords();
+        long[] counts = countBuffer.get().getWords();
         Frame frame = bounds.getFrame();
         if (frame.unit() == Frame.Unit.ROWS && !values.history.hasNulls()) {
-            values.history.sumTrailingRows((int) frame.preceding(), bounds.computeFirstVisible(), target.getWords(), counts);
+            values.history.sumTrailingRows(
+                    (int) frame.preceding(), bounds.computeFirstVisible(), target.getWords(), counts);
             return;
         }
         values.history.sumWords(bounds.computeStarts(), bounds.getEnds(), target.getWords());
@@ -58,7 +57,7 @@ long[] counts = countBuffer.get().getWords();
     void computeAverages(FrameBounds bounds, Vector target) {
         computeSums(bounds, target);
         long[] sums = target.getWords();
-long[] counts = countBuffer.get().getWords();
+        long[] counts = countBuffer.get().getWords();
         int rowCount = values.runs.rowCount;
         int scale = values.type.scale();
         long multiplier = Decimals.getPowerOfTen(target.getType().scale() - scale);

@@ -15,25 +15,25 @@ final class PrefixLane {
     long[] blockSums = {0};
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
-long prefetchedBits;
+    long prefetchedBits;
 
-private int[][] narrowPages = new int[1][];
-private long[][] widePages = new long[1][];
-private int pageCount;
-private boolean wide;
+    private int[][] narrowPages = new int[1][];
+    private long[][] widePages = new long[1][];
+    private int pageCount;
+    private boolean wide;
 
-boolean isWide() {
-return wide;
-}
+    boolean isWide() {
+        return wide;
+    }
 
-/** Sign-extends all entries. The caller must then repair the rings whose entries have wrapped around. */
-void widenEntries() {
-for (int page = 0; page < pageCount; page++) {
-widePages[page] = Arrays.stream(narrowPages[page]).asLongStream().toArray();
-narrowPages[page] = new int[0];
-}
-wide = true;
-}
+    /** Sign-extends all entries. The caller must then repair the rings whose entries have wrapped around. */
+    void widenEntries() {
+        for (int page = 0; page < pageCount; page++) {
+            widePages[page] = Arrays.stream(narrowPages[page]).asLongStream().toArray();
+            narrowPages[page] = new int[0];
+        }
+        wide = true;
+    }
 
     /** Returns false while the word of every row so far is 0, and the lane has no storage. */
     boolean isActive() {
@@ -44,14 +44,14 @@ wide = true;
     void ensureAddresses(int addressLimit) {
         while (pageCount <= (addressLimit - 1) >>> PAGE_BITS) {
             if (pageCount == widePages.length) {
-narrowPages = Arrays.copyOf(narrowPages, pageCount * 2);
-widePages = Arrays.copyOf(widePages, pageCount * 2);
-}
-if (wide) {
-widePages[pageCount++] = new long[PAGE_ENTRIES];
-} else {
-narrowPages[pageCount++] = new int[PAGE_ENTRIES];
-}
+                narrowPages = Arrays.copyOf(narrowPages, pageCount * 2);
+                widePages = Arrays.copyOf(widePages, pageCount * 2);
+            }
+            if (wide) {
+                widePages[pageCount++] = new long[PAGE_ENTRIES];
+            } else {
+                narrowPages[pageCount++] = new int[PAGE_ENTRIES];
+            }
         }
     }
 
@@ -62,37 +62,38 @@ narrowPages[pageCount++] = new int[PAGE_ENTRIES];
 
     long getEntry(int address) {
         int index = address & (PAGE_ENTRIES - 1);
-return wide ? widePages[address >>> PAGE_BITS][index] : narrowPages[address >>> PAGE_BITS][index];
+        return wide ? widePages[address >>> PAGE_BITS][index] : narrowPages[address >>> PAGE_BITS][index];
     }
 
     /** Loads entries in a loop that is as short as possible, so that many cache misses overlap. */
-void prefetchEntries(int[] addresses, int count) {
-long bits = 0;
-for (int i = 0; i < count; i++) {
-bits |= getEntry(addresses[i]);
-}
-prefetchedBits = bits;
-}
+    void prefetchEntries(int[] addresses, int count) {
+        long bits = 0;
+        for (int i = 0; i < count; i++) {
+            bits |= getEntry(addresses[i]);
+        }
+        prefetchedBits = bits;
+    }
 
-void setEntry(int address, long sum) {
+    void setEntry(int address, long sum) {
         if (wide) {
-widePages[address >>> PAGE_BITS][address & (PAGE_ENTRIES - 1)] = sum;
-} else {
-narrowPages[address >>> PAGE_BITS][address & (PAGE_ENTRIES - 1)] = (int) sum;
-}
-}
+            widePages[address >>> PAGE_BITS][address & (PAGE_ENTRIES - 1)] = sum;
+        } else {
+            narrowPages[address >>> PAGE_BITS][address & (PAGE_ENTRIES - 1)] = (int) sum;
+        }
+    }
 
-/** Returns the sum of the rows between the entry at {@code earlierAddress} and {@code entry}. */
-long subtractFrom(long entry, int earlierAddress) {
-long difference = entry - getEntry(earlierAddress);
-return wide ? difference : (int) difference;
-}
+    /** Returns the sum of the rows between the entry at {@code earlierAddress} and {@code entry}. */
+    long subtractFrom(long entry, int earlierAddress) {
+        long difference = entry - getEntry(earlierAddress);
+        return wide ? difference : (int) difference;
+    }
 
     long subtractEntries(int address, int earlierAddress) {
         return isActive() ? subtractFrom(getEntry(address), earlierAddress) : 0;
     }
 
     long getRetainedBytes() {
-        return (long) pageCount * PAGE_ENTRIES * (wide ? Long.BYTES : Integer.BYTES) + (long) blockSums.length * Long.BYTES;
+        return (long) pageCount * PAGE_ENTRIES * (wide ? Long.BYTES : Integer.BYTES)
+                + (long) blockSums.length * Long.BYTES;
     }
 }

@@ -1,15 +1,11 @@
 package io.bullpen.runtime.over;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.Arrays;
-
-import java.util.function.IntUnaryOperator;
-
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest values of one argument for each key. A ring of n rows has n + 1 prefix sums, so the sum of any frame is a
@@ -38,24 +34,24 @@ final class RowHistory {
     private int[] keyHeaders = {};
     private int[] runHeaders = {};
     private int[] runAddresses = {};
-private long[] headEntries = {};
+    private long[] headEntries = {};
     /** The lane whose newest entry for each run is in {@code headEntries}. */
-private @Nullable PrefixLane headLane;
+    private @Nullable PrefixLane headLane;
 
-private long maxMagnitude;
+    private long maxMagnitude;
 
     RowHistory(KeyRuns runs, int maxSize) {
         this.runs = runs;
         this.maxSize = maxSize;
         pool = new RingPool(maxSize + 1);
-highWords.widenEntries();
+        highWords.widenEntries();
     }
 
     /** Copies the headers of the block's keys in a loop of its own, in which the cache misses overlap. */
     void beginBlock() {
-reserveKeys();
-headLane = null;
-runAddresses = IntArrays.grow(runAddresses, 2 * runs.runCount, 0);
+        reserveKeys();
+        headLane = null;
+        runAddresses = IntArrays.grow(runAddresses, 2 * runs.runCount, 0);
         runHeaders = IntArrays.grow(runHeaders, runs.runCount * HEADER_INTS);
         for (int run = 0; run < runs.runCount; run++) {
             System.arraycopy(keyHeaders, runs.runKeyIds[run] * HEADER_INTS, runHeaders, run * HEADER_INTS, HEADER_INTS);
@@ -79,9 +75,9 @@ runAddresses = IntArrays.grow(runAddresses, 2 * runs.runCount, 0);
             sums[row + 1] = sum;
         }
         maxMagnitude = magnitude;
-if (!words.isWide() && magnitude >= Integer.MAX_VALUE / Math.max(maxSize, 1)) {
-widenWords();
-}
+        if (!words.isWide() && magnitude >= Integer.MAX_VALUE / Math.max(maxSize, 1)) {
+            widenWords();
+        }
         if (values.hasMarks() || nulls.isActive()) {
             long[] counts = stageLane(nulls, rowCount);
             for (int row = 0; row < rowCount; row++) {
@@ -124,32 +120,32 @@ widenWords();
     }
 
     /**
- * Sums and counts each row and the {@code preceding} rows before it, from the position {@code firstVisible[run]}
- * onward. Only the first {@code preceding} rows of a run need its ring.
- */
-void sumTrailingRows(int preceding, int[] firstVisible, long[] target, long[] counts) {
-loadHeadEntries(words);
-prefetchTrailingRows(preceding, firstVisible);
-long[] sums = words.blockSums;
-subtractShifted(sums, preceding, runs.rowCount, target);
-Arrays.fill(counts, 0, runs.rowCount, preceding + 1L);
-for (int run = 0; run < runs.runCount; run++) {
-int row = runs.runStarts[run];
-int end = row + Math.min(runs.runStarts[run + 1] - row, preceding + 1);
-int visibleCount = row - firstVisible[run];
-long headEntry = headEntries[run];
-long sumBeforeRun = sums[row];
-int index = 0;
-do {
-int distance = Math.min(preceding - index, visibleCount);
-long ringSum = words.subtractFrom(headEntry, getAddress(runHeaders, run * HEADER_INTS, distance));
-target[row] = sums[row + 1] - sumBeforeRun + ringSum;
-counts[row] = (long) distance + ++index;
-} while (++row < end);
-}
-}
+     * Sums and counts each row and the {@code preceding} rows before it, from the position {@code firstVisible[run]}
+     * onward. Only the first {@code preceding} rows of a run need its ring.
+     */
+    void sumTrailingRows(int preceding, int[] firstVisible, long[] target, long[] counts) {
+        loadHeadEntries(words);
+        prefetchTrailingRows(preceding, firstVisible);
+        long[] sums = words.blockSums;
+        subtractShifted(sums, preceding, runs.rowCount, target);
+        Arrays.fill(counts, 0, runs.rowCount, preceding + 1L);
+        for (int run = 0; run < runs.runCount; run++) {
+            int row = runs.runStarts[run];
+            int end = row + Math.min(runs.runStarts[run + 1] - row, preceding + 1);
+            int visibleCount = row - firstVisible[run];
+            long headEntry = headEntries[run];
+            long sumBeforeRun = sums[row];
+            int index = 0;
+            do {
+                int distance = Math.min(preceding - index, visibleCount);
+                long ringSum = words.subtractFrom(headEntry, getAddress(runHeaders, run * HEADER_INTS, distance));
+                target[row] = sums[row + 1] - sumBeforeRun + ringSum;
+                counts[row] = (long) distance + ++index;
+            } while (++row < end);
+        }
+    }
 
-/** Requires {@link #hasNulls}. */
+    /** Requires {@link #hasNulls}. */
     void countNulls(int[] starts, int[] ends, long[] target) {
         sumFrames(nulls, starts, ends, target);
     }
@@ -164,23 +160,23 @@ counts[row] = (long) distance + ++index;
     }
 
     /** Writes the last {@code count} values of a key, oldest first, to unmarked rows from {@code firstRow} onward. */
-void loadValues(int keyId, int count, Vector target, int firstRow) {
-if (!hasValues() || activeLanes.length > 1) {
-for (int i = 0; i < count; i++) {
-loadValue(keyId, count - i, target, firstRow + i);
-}
-return;
-}
-long[] values = target.getWords();
-int before = getAddress(keyHeaders, keyId * HEADER_INTS, count);
-for (int i = 0; i < count; i++) {
-int after = getAddress(keyHeaders, keyId * HEADER_INTS, count - i - 1);
-values[firstRow + i] = words.subtractFrom(words.getEntry(after), before);
-before = after;
-}
-}
+    void loadValues(int keyId, int count, Vector target, int firstRow) {
+        if (!hasValues() || activeLanes.length > 1) {
+            for (int i = 0; i < count; i++) {
+                loadValue(keyId, count - i, target, firstRow + i);
+            }
+            return;
+        }
+        long[] values = target.getWords();
+        int before = getAddress(keyHeaders, keyId * HEADER_INTS, count);
+        for (int i = 0; i < count; i++) {
+            int after = getAddress(keyHeaders, keyId * HEADER_INTS, count - i - 1);
+            values[firstRow + i] = words.subtractFrom(words.getEntry(after), before);
+            before = after;
+        }
+    }
 
-/** Appends the staged rows {@code [start, end)} to a key, and keeps at most its last {@code retainedCount}. */
+    /** Appends the staged rows {@code [start, end)} to a key, and keeps at most its last {@code retainedCount}. */
     void appendRows(int keyId, int start, int end, int retainedCount) {
         int header = keyId * HEADER_INTS;
         int size = Math.min(keyHeaders[header + SIZE] + end - start, Math.min(retainedCount, maxSize));
@@ -252,35 +248,36 @@ before = after;
         for (int row = 0; row < runs.rowCount; row++) {
             int run = runs.runsByRow[row];
             int blockStart = Math.max(starts[row], runs.runStarts[run]);
-            long ringSum = lane.subtractFrom(headEntries[run], getAddress(runHeaders, run * HEADER_INTS, blockStart - starts[row]));
+            long ringSum = lane.subtractFrom(
+                    headEntries[run], getAddress(runHeaders, run * HEADER_INTS, blockStart - starts[row]));
             target[row] = sums[ends[row]] - sums[blockStart] + ringSum;
         }
     }
 
     /** Sums frames as if the block were one run. The copy aligns the operands, so that the loop is vectorized. */
-private static void subtractShifted(long[] sums, int preceding, int rowCount, long[] target) {
-if (preceding < rowCount) {
-System.arraycopy(sums, 0, target, preceding, rowCount - preceding);
-}
-for (int row = preceding; row < rowCount; row++) {
-target[row] = sums[row + 1] - target[row];
-}
-}
+    private static void subtractShifted(long[] sums, int preceding, int rowCount, long[] target) {
+        if (preceding < rowCount) {
+            System.arraycopy(sums, 0, target, preceding, rowCount - preceding);
+        }
+        for (int row = preceding; row < rowCount; row++) {
+            target[row] = sums[row + 1] - target[row];
+        }
+    }
 
-/** Makes each entry relative to the newest of its ring, from which it differs by less than 2^31. */
-private void widenWords() {
-words.widenEntries();
-for (int header = 0; header + HEADER_INTS <= keyHeaders.length; header += HEADER_INTS) {
-long headEntry = words.getEntry(getAddress(keyHeaders, header, 0));
-for (int distance = 0; distance <= keyHeaders[header + SIZE]; distance++) {
-int address = getAddress(keyHeaders, header, distance);
-int difference = (int) (words.getEntry(address) - headEntry);
-words.setEntry(address, difference);
-}
-}
-}
+    /** Makes each entry relative to the newest of its ring, from which it differs by less than 2^31. */
+    private void widenWords() {
+        words.widenEntries();
+        for (int header = 0; header + HEADER_INTS <= keyHeaders.length; header += HEADER_INTS) {
+            long headEntry = words.getEntry(getAddress(keyHeaders, header, 0));
+            for (int distance = 0; distance <= keyHeaders[header + SIZE]; distance++) {
+                int address = getAddress(keyHeaders, header, distance);
+                int difference = (int) (words.getEntry(address) - headEntry);
+                words.setEntry(address, difference);
+            }
+        }
+    }
 
-private long[] stageLane(PrefixLane lane, int rowCount) {
+    private long[] stageLane(PrefixLane lane, int rowCount) {
         if (!lane.isActive()) {
             lane.ensureAddresses(pool.getAddressLimit());
             activeLanes = Stream.of(words, nulls, highWords)

@@ -1,11 +1,10 @@
 package io.bullpen.runtime.state;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Caches the IDs of keys that consist of strings from small dictionaries. The codes of a row are the digits of an
@@ -19,8 +18,6 @@ final class CodeCombinations {
 
     /** Holds the key ID plus 1, or 0 for a combination that has not occurred. */
     private int[] entries = {};
-
-    
 
     CodeCombinations(int columnCount) {
         dictionaries = new StringDictionary[columnCount];
@@ -52,8 +49,8 @@ final class CodeCombinations {
 
     /** Stores the IDs of the rows that {@link #tryFindIds} last saw. */
     void storeIds(Vector[] keys, int rowCount, int[] keyIds) {
-int[] rowIndexes = new int[rowCount];
-computeIndexes(keys, rowCount, rowIndexes);
+        int[] rowIndexes = new int[rowCount];
+        computeIndexes(keys, rowCount, rowIndexes);
         for (int row = 0; row < rowCount; row++) {
             entries[rowIndexes[row]] = keyIds[row] + 1;
         }
@@ -73,13 +70,13 @@ computeIndexes(keys, rowCount, rowIndexes);
     }
 
     private void computeIndexes(Vector[] keys, int rowCount, int[] indexes) {
-Arrays.fill(indexes, 0, rowCount, 0);
-for (int i = 0; i < keys.length; i++) {
-appendDigits(keys[i], digitBits[i], indexes, rowCount);
-}
-}
+        Arrays.fill(indexes, 0, rowCount, 0);
+        for (int i = 0; i < keys.length; i++) {
+            appendDigits(keys[i], digitBits[i], indexes, rowCount);
+        }
+    }
 
-private static void appendDigits(Vector key, int bitCount, int[] indexes, int rowCount) {
+    private static void appendDigits(Vector key, int bitCount, int[] indexes, int rowCount) {
         long[] codes = key.getWords();
         for (int row = 0; row < rowCount; row++) {
             int presentMask = key.getMark(row) - Vector.NULL;

@@ -22,13 +22,13 @@ public final class KeyTable {
     private long[] slots = new long[INITIAL_SLOT_COUNT];
 
     private CodeCombinations combinations;
-private long[] hashes = {};
+    private long[] hashes = {};
     private int size;
 
     public KeyTable(List<SqlType> types) {
         this.types = List.copyOf(types);
         columns = types.stream().map(KeyColumn::new).toArray(KeyColumn[]::new);
-combinations = new CodeCombinations(columns.length);
+        combinations = new CodeCombinations(columns.length);
     }
 
     public int size() {
@@ -43,10 +43,10 @@ combinations = new CodeCombinations(columns.length);
         } else if (columns.length == 0 && size == 1) {
             Arrays.fill(keyIds, 0, rowCount, 0);
         } else if (!CodeCombinations.canIndex(keys, rowCount)) {
-internRows(keys, rowCount, keyIds);
-} else if (!combinations.tryFindIds(keys, rowCount, keyIds)) {
-internRows(keys, rowCount, keyIds);
-combinations.storeIds(keys, rowCount, keyIds);
+            internRows(keys, rowCount, keyIds);
+        } else if (!combinations.tryFindIds(keys, rowCount, keyIds)) {
+            internRows(keys, rowCount, keyIds);
+            combinations.storeIds(keys, rowCount, keyIds);
         }
     }
 
@@ -92,7 +92,7 @@ combinations.storeIds(keys, rowCount, keyIds);
         Arrays.setAll(columns, i -> new KeyColumn(types.get(i)));
         slots = new long[INITIAL_SLOT_COUNT];
         combinations = new CodeCombinations(columns.length);
-size = 0;
+        size = 0;
     }
 
     public long getRetainedBytes() {

@@ -1,9 +1,8 @@
 package io.bullpen.runtime.state;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +35,15 @@ public final class StringInterner {
             cachedCodes = new int[0];
         }
         cachedCodes = IntArrays.grow(cachedCodes, source.size());
-long[] words = strings.getWords();
+        long[] words = strings.getWords();
         if (!strings.hasMarks() && tryTranslateCodes(words, rowCount, cachedCodes, 0, codes)) {
-return;
-}
-for (int row = 0; row < rowCount; row++) {
-byte mark = strings.getMark(row);
-codes[row] = mark == Vector.PRESENT ? internCode(source, (int) words[row]) : internMark(mark);
-}
-}
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            byte mark = strings.getMark(row);
+            codes[row] = mark == Vector.PRESENT ? internCode(source, (int) words[row]) : internMark(mark);
+        }
+    }
 
     /**
      * Writes {@code entries[firstEntry + code] - 1} for each code to {@code ids}, and returns false if one of those
@@ -66,10 +65,10 @@ codes[row] = mark == Vector.PRESENT ? internCode(source, (int) words[row]) : int
     }
 
     private int internCode(StringDictionary source, int sourceCode) {
-if (cachedCodes[sourceCode] == 0) {
-cachedCodes[sourceCode] = dictionary.intern(source, sourceCode) + 1;
-}
-return cachedCodes[sourceCode] - 1;
+        if (cachedCodes[sourceCode] == 0) {
+            cachedCodes[sourceCode] = dictionary.intern(source, sourceCode) + 1;
+        }
+        return cachedCodes[sourceCode] - 1;
     }
 
     private int internMark(byte mark) {

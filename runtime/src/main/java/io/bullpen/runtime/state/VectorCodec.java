@@ -29,10 +29,10 @@ public final class VectorCodec {
         StringDictionary dictionary = findDictionary(source);
         long[] words = source.getWords();
         if (dictionary == null && source.isPlain()) {
-writeWords(target, words, rows, rowCount);
-return;
-}
-long previous = 0;
+            writeWords(target, words, rows, rowCount);
+            return;
+        }
+        long previous = 0;
         for (int i = 0; i < rowCount; i++) {
             int row = rows[i];
             if (source.hasMarks()) {
@@ -76,18 +76,18 @@ long previous = 0;
     }
 
     private static void writeWords(ByteWriter target, long[] words, int[] rows, int rowCount) {
-byte[] bytes = target.reserve(Math.multiplyExact(rowCount, ByteWriter.MAX_VARINT_BYTES));
-int index = target.getLength();
-long previous = 0;
-for (int i = 0; i < rowCount; i++) {
-long word = words[rows[i]];
-index = ByteWriter.putPaddedVarint(bytes, index, word - previous);
-previous = word;
-}
-target.setLength(index);
-}
+        byte[] bytes = target.reserve(Math.multiplyExact(rowCount, ByteWriter.MAX_VARINT_BYTES));
+        int index = target.getLength();
+        long previous = 0;
+        for (int i = 0; i < rowCount; i++) {
+            long word = words[rows[i]];
+            index = ByteWriter.putPaddedVarint(bytes, index, word - previous);
+            previous = word;
+        }
+        target.setLength(index);
+    }
 
-private static @Nullable StringDictionary findDictionary(Vector vector) {
+    private static @Nullable StringDictionary findDictionary(Vector vector) {
         return vector.getType().kind() == TypeKind.VARCHAR ? vector.getDictionary() : null;
     }
 }

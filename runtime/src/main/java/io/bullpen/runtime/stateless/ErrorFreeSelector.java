@@ -42,6 +42,4 @@ public final class ErrorFreeSelector implements RowSelector {
         }
         return new Selection(rows, count);
     }
-
-    
 }

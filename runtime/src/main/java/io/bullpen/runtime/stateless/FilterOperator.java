@@ -1,24 +1,21 @@
 package io.bullpen.runtime.stateless;
 
-import io.bullpen.runtime.BufferPool;
-
-import io.bullpen.runtime.expression.ExpressionScope;
-import java.util.function.Supplier;
-
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.RowSelector;
+import java.util.function.Supplier;
 
 /** Passes on the rows that a selector chooses. Nothing downstream runs for a batch in which it chooses none. */
 public final class FilterOperator implements Operator {
     private final InputBinder input;
     private final BufferPool.Borrower borrower;
-private final RowSelector selector;
+    private final RowSelector selector;
     private final BatchConsumer downstream;
     private RowSelector.Selection selection = new RowSelector.Selection(new int[0], 0);
     private int inputRowCount;
@@ -27,7 +24,7 @@ private final RowSelector selector;
         this.input = input;
         this.selector = selector;
         this.downstream = downstream;
-borrower = input.getPool().createBorrower();
+        borrower = input.getPool().createBorrower();
     }
 
     @Override
@@ -44,17 +41,17 @@ borrower = input.getPool().createBorrower();
                 return reader.read();
             }
             Vector selected = target.get();
-selected.gather(reader.read(), selection.rows(), selection.count());
+            selected.gather(reader.read(), selection.rows(), selection.count());
             return selected;
         };
     }
 
     /** Returns the input index of each row of the current output batch. */
-public int[] getSelectedRows() {
-return selection.listRows(inputRowCount);
-}
+    public int[] getSelectedRows() {
+        return selection.listRows(inputRowCount);
+    }
 
-int getSelectedCount() {
+    int getSelectedCount() {
         return selection.count();
     }
 
@@ -64,7 +61,7 @@ int getSelectedCount() {
         selection = selector.selectRows(rowCount);
         if (selection.count() > 0) {
             downstream.acceptBatch(selection.count());
-borrower.returnBuffers();
+            borrower.returnBuffers();
         }
     }
 }

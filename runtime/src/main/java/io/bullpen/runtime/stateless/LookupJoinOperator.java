@@ -1,8 +1,5 @@
 package io.bullpen.runtime.stateless;
 
-import io.bullpen.runtime.BufferPool;
-import java.util.function.Supplier;
-
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -10,6 +7,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.DistinctStrings;
@@ -23,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,8 +37,8 @@ public final class LookupJoinOperator implements Operator {
     /** The table row of each input row, and after selection that of each output row. */
     private final Supplier<int[]> matchBuffer;
 
-private final Supplier<int[]> selectionBuffer;
-private final BufferPool.Borrower borrower;
+    private final Supplier<int[]> selectionBuffer;
+    private final BufferPool.Borrower borrower;
     private final IntArrayList unmatchedRows = new IntArrayList();
     private int[] matchesByValueId = {};
     private final SequencedSet<String> droppedKeys = new LinkedHashSet<>();
@@ -50,9 +49,9 @@ private final BufferPool.Borrower borrower;
             PhysicalOperator.LookupJoin join, LookupTable table, ExpressionScope input, BatchConsumer downstream) {
         this.join = join;
         this.table = table;
-borrower = input.getPool().createBorrower();
-matchBuffer = borrower.bindIndexArray();
-selectionBuffer = borrower.bindIndexArray();
+        borrower = input.getPool().createBorrower();
+        matchBuffer = borrower.bindIndexArray();
+        selectionBuffer = borrower.bindIndexArray();
         keyColumns = new BoundColumns(join.keys(), input);
         filter = new FilterOperator(input, join.outer() ? this::selectAllRows : this::selectMatchedRows, downstream);
         Expression firstKey = join.keys().getFirst();
@@ -74,9 +73,9 @@ selectionBuffer = borrower.bindIndexArray();
             return filter.bindOutput(column);
         }
         Supplier<Vector> target = borrower.bindVector(column.type());
-return () -> {
-Vector joined = target.get();
-joined.gather(table.getColumn(columnIndex), matchBuffer.get(), filter.getSelectedCount());
+        return () -> {
+            Vector joined = target.get();
+            joined.gather(table.getColumn(columnIndex), matchBuffer.get(), filter.getSelectedCount());
             for (int i = 0; i < unmatchedRows.size(); i++) {
                 joined.setMark(unmatchedRows.getInt(i), Vector.NULL);
             }
@@ -88,7 +87,7 @@ joined.gather(table.getColumn(columnIndex), matchBuffer.get(), filter.getSelecte
     public void acceptBatch(int rowCount) {
         matcher.acceptBatch(rowCount);
         filter.acceptBatch(rowCount);
-borrower.returnBuffers();
+        borrower.returnBuffers();
     }
 
     private BatchConsumer createRowMatcher(BoundColumns keys) {
@@ -102,7 +101,7 @@ borrower.returnBuffers();
         });
         return rowCount -> {
             int[] valueIds = cursor.readValueIds();
-int[] matches = matchBuffer.get();
+            int[] matches = matchBuffer.get();
             for (int row = 0; row < rowCount; row++) {
                 matches[row] = matchesByValueId[valueIds[row]];
             }
@@ -110,17 +109,17 @@ int[] matches = matchBuffer.get();
     }
 
     private RowSelector.Selection selectMatchedRows(int rowCount) {
-int[] matches = matchBuffer.get();
-int[] matchedRows = selectionBuffer.get();
-int signBits = 0;
-for (int row = 0; row < rowCount; row++) {
-signBits |= matches[row];
-}
-if (signBits >= 0) {
-return new RowSelector.Selection(matchedRows, rowCount);
-}
-int count = 0;
-for (int row = 0; row < rowCount; row++) {
+        int[] matches = matchBuffer.get();
+        int[] matchedRows = selectionBuffer.get();
+        int signBits = 0;
+        for (int row = 0; row < rowCount; row++) {
+            signBits |= matches[row];
+        }
+        if (signBits >= 0) {
+            return new RowSelector.Selection(matchedRows, rowCount);
+        }
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
             int match = matches[row];
             matchedRows[count] = row;
             matches[count] = match;
@@ -153,13 +152,13 @@ for (int row = 0; row < rowCount; row++) {
 
     private RowSelector.Selection selectAllRows(int rowCount) {
         int[] matches = matchBuffer.get();
-unmatchedRows.clear();
+        unmatchedRows.clear();
         for (int row = 0; row < rowCount; row++) {
             if (matches[row] == RowIndex.NO_MATCH) {
                 matches[row] = 0;
                 unmatchedRows.add(row);
             }
-}
-return new RowSelector.Selection(RowSelector.Selection.listAllRows(), rowCount);
+        }
+        return new RowSelector.Selection(RowSelector.Selection.listAllRows(), rowCount);
     }
 }

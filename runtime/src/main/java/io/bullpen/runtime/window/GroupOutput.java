@@ -7,7 +7,6 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.state.KeyTable;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,8 +35,6 @@ final class GroupOutput {
         defineColumn(PhysicalOperator.TIME, (groups, target) -> target.fillRows(groups.size(), timeNanos));
         defineColumn(PhysicalOperator.SEQUENCE, (groups, target) -> target.fillRows(groups.size(), SEQUENCE));
     }
-
-    
 
     /** Defines a column whose rows {@code computation} replaces for each batch. */
     void defineColumn(ColumnReference column, BiConsumer<GroupBatch, Vector> computation) {

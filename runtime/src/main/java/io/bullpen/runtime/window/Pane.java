@@ -52,13 +52,13 @@ final class Pane {
     /** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
     void getOrCreateGroups(int[] keyIds, int rowCount, int[] groups) {
         int[] dense = denseGroups;
-for (int row = 0; row < rowCount; row++) {
-groups[row] = keyIds[row] < dense.length ? dense[keyIds[row]] : AggregateTable.EMPTY_GROUP;
-}
-for (int row = findEmpty(groups, 0, rowCount); row < rowCount; row = findEmpty(groups, row + 1, rowCount)) {
-groups[row] = getOrCreateGroup(keyIds[row]);
-}
-}
+        for (int row = 0; row < rowCount; row++) {
+            groups[row] = keyIds[row] < dense.length ? dense[keyIds[row]] : AggregateTable.EMPTY_GROUP;
+        }
+        for (int row = findEmpty(groups, 0, rowCount); row < rowCount; row = findEmpty(groups, row + 1, rowCount)) {
+            groups[row] = getOrCreateGroup(keyIds[row]);
+        }
+    }
 
     void renumberKeys(IntUnaryOperator newKeyIds) {
         for (GroupBatch batch : batches) {
@@ -80,14 +80,14 @@ groups[row] = getOrCreateGroup(keyIds[row]);
     }
 
     private static int findEmpty(int[] groups, int start, int end) {
-int row = start;
-while (row < end && groups[row] != AggregateTable.EMPTY_GROUP) {
-row++;
-}
-return row;
-}
+        int row = start;
+        while (row < end && groups[row] != AggregateTable.EMPTY_GROUP) {
+            row++;
+        }
+        return row;
+    }
 
-private int createGroup(int keyId) {
+    private int createGroup(int keyId) {
         if (groupCount++ % GroupBatch.CAPACITY == 0) {
             batches.add(new GroupBatch());
         }

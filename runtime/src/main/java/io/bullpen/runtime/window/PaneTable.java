@@ -1,14 +1,11 @@
 package io.bullpen.runtime.window;
 
-import io.bullpen.runtime.BufferPool;
-import java.util.function.Supplier;
-
-import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.state.KeyTable;
@@ -19,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Finds the group of a row from its key and time. It holds only the panes that have a row. */
 final class PaneTable {
@@ -32,8 +30,8 @@ final class PaneTable {
     private final ColumnReader timeColumn;
     private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
     private final BufferPool.Borrower borrower;
-private final Supplier<int[]> keyIdBuffer;
-private final Supplier<int[]> groupBuffer;
+    private final Supplier<int[]> keyIdBuffer;
+    private final Supplier<int[]> groupBuffer;
 
     PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, List<AggregateCall> calls, InputBinder binder) {
         this.grid = grid;
@@ -43,9 +41,9 @@ private final Supplier<int[]> groupBuffer;
         aggregates = new AggregateTable(calls);
         keyColumns = new BoundColumns(keyExpressions, binder);
         timeColumn = binder.bind(PhysicalOperator.TIME);
-borrower = binder.getPool().createBorrower();
-keyIdBuffer = borrower.bindIndexArray();
-groupBuffer = borrower.bindIndexArray();
+        borrower = binder.getPool().createBorrower();
+        keyIdBuffer = borrower.bindIndexArray();
+        groupBuffer = borrower.bindIndexArray();
     }
 
     PaneGrid getGrid() {
@@ -61,14 +59,14 @@ groupBuffer = borrower.bindIndexArray();
     }
 
     /** Passes the group of each row of the current batch to {@code input}. */
-void addBatch(int rowCount, AggregateTable.Input input) {
-input.addBatch(assignGroups(rowCount), rowCount);
-borrower.returnBuffers();
-}
+    void addBatch(int rowCount, AggregateTable.Input input) {
+        input.addBatch(assignGroups(rowCount), rowCount);
+        borrower.returnBuffers();
+    }
 
-private int[] assignGroups(int rowCount) {
-int[] rowKeyIds = keyIdBuffer.get();
-int[] rowGroups = groupBuffer.get();
+    private int[] assignGroups(int rowCount) {
+        int[] rowKeyIds = keyIdBuffer.get();
+        int[] rowGroups = groupBuffer.get();
         keys.internKeys(keyColumns.readVectors(), rowCount, rowKeyIds);
         long[] times = timeColumn.read().getWords();
         Pane pane = getOrCreatePane(grid.getPaneIndex(times[0]));

@@ -60,9 +60,9 @@ public final class WindowMergeOperator implements StatefulOperator {
     @Override
     public void acceptBatch(int rowCount) {
         table.addBatch(rowCount, (groups, _) -> {
-input.addBatch(groups, rowCount);
-snapshots.markChanged(groups, rowCount);
-});
+            input.addBatch(groups, rowCount);
+            snapshots.markChanged(groups, rowCount);
+        });
     }
 
     @Override

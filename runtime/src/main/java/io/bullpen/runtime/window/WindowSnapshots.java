@@ -1,10 +1,9 @@
 package io.bullpen.runtime.window;
 
-import io.bullpen.data.Position;
-
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
@@ -118,9 +117,10 @@ final class WindowSnapshots {
     private void restorePane(
             ByteReader source, GroupCodec.Decoder decoder, long paneIndex, StatefulOperator.KeyFilter filter) {
         PaneGrid grid = table.getGrid();
-// Long.MIN_VALUE is the time of a group that has no value.
-Position paneStart = Position.atTime(grid.isStartInRange(paneIndex) ? grid.getStartNanos(paneIndex) : Long.MIN_VALUE + 1);
-for (int count = source.readVarintAsInt(); count > 0; count = source.readVarintAsInt()) {
+        // Long.MIN_VALUE is the time of a group that has no value.
+        Position paneStart =
+                Position.atTime(grid.isStartInRange(paneIndex) ? grid.getStartNanos(paneIndex) : Long.MIN_VALUE + 1);
+        for (int count = source.readVarintAsInt(); count > 0; count = source.readVarintAsInt()) {
             Vector[] keys = table.getKeys().readKeys(source, count);
             int[] rows = filter.selectKeys(keys, count);
             int[] keyIds = internRows(keys, rows);

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.over;
 
-import java.util.stream.LongStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -37,6 +35,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -74,18 +73,22 @@ class OverOperatorTest {
 
     @Test
     void keepsSumsWhoseEntriesWrapAroundAndThenOutgrow32Bits() {
-int frameRows = 10;
-OperatorHarness<OverOperator> harness = createHarness(OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, frameRows - 1), 0));
-long[] values = LongStream.range(-100, 100).map(i -> Integer.MAX_VALUE / frameRows + i).toArray();
-for (int row = 0; row < values.length; row++) {
-harness.feedRows(List.of(Map.of(INTEGER.name(), values[row])));
-long expected = Arrays.stream(values, Math.max(0, row + 1 - frameRows), row + 1).sum();
-assertThat(harness.finishStep(STEP).getFirst().getLast()).isEqualTo(expected);
-}
-}
+        int frameRows = 10;
+        OperatorHarness<OverOperator> harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, frameRows - 1), 0));
+        long[] values = LongStream.range(-100, 100)
+                .map(i -> Integer.MAX_VALUE / frameRows + i)
+                .toArray();
+        for (int row = 0; row < values.length; row++) {
+            harness.feedRows(List.of(Map.of(INTEGER.name(), values[row])));
+            long expected = Arrays.stream(values, Math.max(0, row + 1 - frameRows), row + 1)
+                    .sum();
+            assertThat(harness.finishStep(STEP).getFirst().getLast()).isEqualTo(expected);
+        }
+    }
 
-@Test
-void roundsAveragesOnBothSidesOfTheLimitOfDoubles() {
+    @Test
+    void roundsAveragesOnBothSidesOfTheLimitOfDoubles() {
         Random random = new Random(1);
         for (long bound : new long[] {3, 270_000, 1_000_000, 1L << 40}) {
             OperatorHarness<OverOperator> harness = createHarness(

@@ -1,22 +1,21 @@
 package io.bullpen.runtime.state;
 
-import io.bullpen.data.EvaluationError;
-import java.util.HashMap;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -80,24 +79,30 @@ class KeyTableTest {
     }
 
     @Test
-void keepsIdsOfStringPairsWhileTheirDictionariesGrow() {
-KeyTable table = new KeyTable(List.of(SqlType.VARCHAR, SqlType.VARCHAR));
-Vector[] keys = {new Vector(SqlType.VARCHAR), new Vector(SqlType.VARCHAR)};
-Map<List<Object>, Integer> expectedIds = new HashMap<>();
-int[] keyIds = new int[1];
-for (int batch = 0; batch < 20_000; batch++) {
-for (Vector key : keys) {
-int value = random.nextInt(random.nextBoolean() ? 4 : 1 + batch / 100);
-key.reset(1);
-key.setObject(0, switch (value) { case 0 -> null; case 1 -> EvaluationError.OVERFLOW; default -> "v" + value; });
-}
-table.internKeys(keys, 1, keyIds);
-expectedIds.putIfAbsent(getKey(keys, 0), expectedIds.size());
-assertThat(keyIds[0]).isEqualTo(expectedIds.get(getKey(keys, 0)));
-}
-}
+    void keepsIdsOfStringPairsWhileTheirDictionariesGrow() {
+        KeyTable table = new KeyTable(List.of(SqlType.VARCHAR, SqlType.VARCHAR));
+        Vector[] keys = {new Vector(SqlType.VARCHAR), new Vector(SqlType.VARCHAR)};
+        Map<List<Object>, Integer> expectedIds = new HashMap<>();
+        int[] keyIds = new int[1];
+        for (int batch = 0; batch < 20_000; batch++) {
+            for (Vector key : keys) {
+                int value = random.nextInt(random.nextBoolean() ? 4 : 1 + batch / 100);
+                key.reset(1);
+                key.setObject(
+                        0,
+                        switch (value) {
+                            case 0 -> null;
+                            case 1 -> EvaluationError.OVERFLOW;
+                            default -> "v" + value;
+                        });
+            }
+            table.internKeys(keys, 1, keyIds);
+            expectedIds.putIfAbsent(getKey(keys, 0), expectedIds.size());
+            assertThat(keyIds[0]).isEqualTo(expectedIds.get(getKey(keys, 0)));
+        }
+    }
 
-private Vector[] drawKeys(List<SqlType> types, int rowCount) {
+    private Vector[] drawKeys(List<SqlType> types, int rowCount) {
         double probability = random.nextBoolean() ? 0 : 0.2;
         return types.stream()
                 .map(type -> Vector.of(

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.window;
 
-import java.util.Comparator;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,24 +92,26 @@ class WindowOperatorsTest {
 
     @Test
     void equalsOracleOnLongRunsOfOneGroupInAnyOrder() {
-PhysicalOperator.WindowMerge plan = createPlan(TUMBLE, List.of(), listAllCalls());
-for (int repetition = 0; repetition < 8; repetition++) {
-double extremeProbability = repetition % 2 * 0.2;
-List<Map<String, Object>> rows = new ArrayList<>();
-for (int i = 0; i < 2000; i++) {
-Map<String, Object> row = createRow(i / 100 * PANE + random.nextLong(PANE / 2), WindowPipeline.SHARD, 0L);
-COLUMNS.forEach(column -> row.put(column.name(), RandomValues.drawValue(random, column.type(), extremeProbability)));
-rows.add(i - random.nextInt(i % 100 + 1), row);
-}
-var harness = createHarness(plan);
-harness.feedRows(rows);
-rows.sort(Comparator.comparing(WindowOperatorsTest::getPosition));
-assertSameRows(finishAt(harness, CENTURY_NANOS), WindowOracle.computeResults(plan, rows));
-}
-}
+        PhysicalOperator.WindowMerge plan = createPlan(TUMBLE, List.of(), listAllCalls());
+        for (int repetition = 0; repetition < 8; repetition++) {
+            double extremeProbability = repetition % 2 * 0.2;
+            List<Map<String, Object>> rows = new ArrayList<>();
+            for (int i = 0; i < 2000; i++) {
+                Map<String, Object> row =
+                        createRow(i / 100 * PANE + random.nextLong(PANE / 2), WindowPipeline.SHARD, 0L);
+                COLUMNS.forEach(column ->
+                        row.put(column.name(), RandomValues.drawValue(random, column.type(), extremeProbability)));
+                rows.add(i - random.nextInt(i % 100 + 1), row);
+            }
+            var harness = createHarness(plan);
+            harness.feedRows(rows);
+            rows.sort(Comparator.comparing(WindowOperatorsTest::getPosition));
+            assertSameRows(finishAt(harness, CENTURY_NANOS), WindowOracle.computeResults(plan, rows));
+        }
+    }
 
-@Test
-void decidesOverflowByTheFinalSumEvenIfPartialsExceed128Bits() {
+    @Test
+    void decidesOverflowByTheFinalSumEvenIfPartialsExceed128Bits() {
         BigDecimal largest = new BigDecimal("9".repeat(32) + ".999999");
         var harness =
                 createHarness(createPlan(TUMBLE, List.of(), List.of(createCall(AggregateFunction.SUM, NOTIONAL))));

@@ -23,9 +23,9 @@ interface Accumulator {
     }
 
     /** Does what the word update for values does, for the unmarked rows [start, end), which have the same group. */
-default void addRun(Vector[] inputs, int group, int start, int end) {}
+    default void addRun(Vector[] inputs, int group, int start, int end) {}
 
-/** Adds whatever the word update has not added of a batch of values. */
+    /** Adds whatever the word update has not added of a batch of values. */
     default void addValues(Vector[] inputs, int[] groups, int rowCount) {}
 
     /** Adds whatever the word update has not added of a batch of partials. */

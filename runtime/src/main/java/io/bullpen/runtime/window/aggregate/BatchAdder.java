@@ -13,10 +13,10 @@ final class BatchAdder {
     private static final int MAX_UPDATES_PER_LOOP = 12;
 
     /** From this mean number of adjacent rows per group, a loop per run and accumulator costs less than the row loop. */
-private static final int MIN_RUN_LENGTH = 16;
+    private static final int MIN_RUN_LENGTH = 16;
 
-private static final int SAMPLE_STRIDE = 17;
-private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
+    private static final int SAMPLE_STRIDE = 17;
+    private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
 
     private final GroupStore store;
     private final InputKind kind;
@@ -41,12 +41,12 @@ private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
     void addBatch(IntFunction<Vector[]> inputReader, int[] groups, int rowCount) {
         Arrays.setAll(inputs, inputReader);
         boolean longRuns = kind == InputKind.VALUES && estimateRunCount(groups, rowCount) * MIN_RUN_LENGTH <= rowCount;
-if (!passes.isEmpty() && !longRuns) {
-store.prefetchGroups(groups, rowCount);
-}
-for (Pass pass : passes) {
-pass.addRows(groups, rowCount, longRuns);
-}
+        if (!passes.isEmpty() && !longRuns) {
+            store.prefetchGroups(groups, rowCount);
+        }
+        for (Pass pass : passes) {
+            pass.addRows(groups, rowCount, longRuns);
+        }
         for (int i = 0; i < inputs.length; i++) {
             switch (kind) {
                 case VALUES -> accumulators.get(i).addValues(inputs[i], groups, rowCount);
@@ -56,14 +56,14 @@ pass.addRows(groups, rowCount, longRuns);
     }
 
     private static int estimateRunCount(int[] groups, int rowCount) {
-int boundaryCount = 0;
-for (int row = 1; row < rowCount; row += SAMPLE_STRIDE) {
-boundaryCount += Integer.signum(groups[row] ^ groups[row - 1]);
-}
-return 1 + boundaryCount * SAMPLE_STRIDE;
-}
+        int boundaryCount = 0;
+        for (int row = 1; row < rowCount; row += SAMPLE_STRIDE) {
+            boundaryCount += Integer.signum(groups[row] ^ groups[row - 1]);
+        }
+        return 1 + boundaryCount * SAMPLE_STRIDE;
+    }
 
-/** The accumulators that share one loop, and the reused arguments of that loop. */
+    /** The accumulators that share one loop, and the reused arguments of that loop. */
     private final class Pass {
         private final List<Integer> indexes;
         private final Accumulator[] members;
@@ -87,7 +87,7 @@ return 1 + boundaryCount * SAMPLE_STRIDE;
         }
 
         void addRows(int[] groups, int rowCount, boolean longRuns) {
-boolean anyMarked = false;
+            boolean anyMarked = false;
             for (int i = 0; i < members.length; i++) {
                 Vector[] vectors = inputs[indexes.get(i)];
                 for (int input = 0; input < words[i].length; input++) {
@@ -96,23 +96,23 @@ boolean anyMarked = false;
                 boolean marked = vectors.length > 0 && vectors[0].hasMarks();
                 marks[i] = marked ? vectors[0].useMarks() : ALL_PRESENT;
                 anyMarked |= marked;
-}
-if (longRuns && !anyMarked) {
-addRuns(groups, rowCount);
-} else {
-(anyMarked ? markedLoop : plainLoop).addRows(members, words, marks, store.getWords(), groups, rowCount);
-}
-}
+            }
+            if (longRuns && !anyMarked) {
+                addRuns(groups, rowCount);
+            } else {
+                (anyMarked ? markedLoop : plainLoop).addRows(members, words, marks, store.getWords(), groups, rowCount);
+            }
+        }
 
-private void addRuns(int[] groups, int rowCount) {
-for (int start = 0, end = 0; start < rowCount; start = end) {
-while (end < rowCount && groups[end] == groups[start]) {
-end++;
-}
-for (int i = 0; i < members.length; i++) {
-members[i].addRun(inputs[indexes.get(i)], groups[start], start, end);
-}
-}
-}
+        private void addRuns(int[] groups, int rowCount) {
+            for (int start = 0, end = 0; start < rowCount; start = end) {
+                while (end < rowCount && groups[end] == groups[start]) {
+                    end++;
+                }
+                for (int i = 0; i < members.length; i++) {
+                    members[i].addRun(inputs[indexes.get(i)], groups[start], start, end);
+                }
+            }
+        }
     }
 }

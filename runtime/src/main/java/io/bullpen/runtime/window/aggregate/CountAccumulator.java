@@ -46,12 +46,12 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
-public void addRun(Vector[] inputs, int group, int start, int end) {
-addCount(store.getWords(), group * store.getStride() + offset, (long) end - start);
-}
+    public void addRun(Vector[] inputs, int group, int start, int end) {
+        addCount(store.getWords(), group * store.getStride() + offset, (long) end - start);
+    }
 
-@Override
-public void writePartials(int[] groups, int rowCount, Vector[] partials) {
+    @Override
+    public void writePartials(int[] groups, int rowCount, Vector[] partials) {
         writeCounts(groups, rowCount, partials[0]);
     }
 

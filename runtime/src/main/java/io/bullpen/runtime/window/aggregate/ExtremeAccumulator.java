@@ -49,22 +49,22 @@ final class ExtremeAccumulator extends SelectingAccumulator {
     }
 
     @Override
-public void addRun(Vector[] inputs, int group, int start, int end) {
-long[] words = inputs[0].getWords();
-long[] state = store.getWords();
-int index = group * store.getStride() + offset;
-// Complementing reverses the order, so the same loop finds a minimum.
-long orderMask = minimum ? -1 : 0;
-long largest = state[index + 1] ^ orderMask;
-for (int row = start; row < end; row++) {
-largest = Math.max(largest, words[row] ^ orderMask);
-}
-state[index] = PRESENT;
-state[index + 1] = largest ^ orderMask;
-}
+    public void addRun(Vector[] inputs, int group, int start, int end) {
+        long[] words = inputs[0].getWords();
+        long[] state = store.getWords();
+        int index = group * store.getStride() + offset;
+        // Complementing reverses the order, so the same loop finds a minimum.
+        long orderMask = minimum ? -1 : 0;
+        long largest = state[index + 1] ^ orderMask;
+        for (int row = start; row < end; row++) {
+            largest = Math.max(largest, words[row] ^ orderMask);
+        }
+        state[index] = PRESENT;
+        state[index + 1] = largest ^ orderMask;
+    }
 
-@Override
-public void addValues(Vector[] inputs, int[] groups, int rowCount) {
+    @Override
+    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         if (!isOrderedByWord()) {
             addAnyValues(inputs[0], groups, rowCount);
         }

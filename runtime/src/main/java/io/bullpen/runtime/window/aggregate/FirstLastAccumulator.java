@@ -1,7 +1,6 @@
 package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.Position;
-
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -48,18 +47,25 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     }
 
     /** A run is usually in event order. Then one of its ends has the selected time, and few rows pass the test. */
-@Override
-public void addRun(Vector[] inputs, int group, int start, int end) {
-long[] times = inputs[1].getWords();
-long threshold = Math.max(times[start] ^ orderMask, times[end - 1] ^ orderMask);
-int index = group * store.getStride() + offset;
-for (int row = findCandidate(times, threshold, start, end); row < end; row = findCandidate(times, threshold, row + 1, end)) {
-addWord(store.getWords(), index, inputs[0].getWords()[row], times[row], inputs[2].getWords()[row]);
-}
-}
+    @Override
+    public void addRun(Vector[] inputs, int group, int start, int end) {
+        long[] times = inputs[1].getWords();
+        long threshold = Math.max(times[start] ^ orderMask, times[end - 1] ^ orderMask);
+        int index = group * store.getStride() + offset;
+        for (int row = findCandidate(times, threshold, start, end);
+                row < end;
+                row = findCandidate(times, threshold, row + 1, end)) {
+            addWord(
+                    store.getWords(),
+                    index,
+                    inputs[0].getWords()[row],
+                    times[row],
+                    inputs[2].getWords()[row]);
+        }
+    }
 
-@Override
-public void addValues(Vector[] inputs, int[] groups, int rowCount) {
+    @Override
+    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         if (!value.isSingleWord()) {
             addAnyValues(inputs, groups, rowCount);
         }
@@ -77,20 +83,20 @@ public void addValues(Vector[] inputs, int[] groups, int rowCount) {
     }
 
     /** Replaces the position columns of {@code partials}. */
-static void fillPositions(Vector[] partials, int rowCount, Position position) {
-partials[1].fillRows(rowCount, position.timeNanos());
-partials[2].fillRows(rowCount, position.sequence());
-}
+    static void fillPositions(Vector[] partials, int rowCount, Position position) {
+        partials[1].fillRows(rowCount, position.timeNanos());
+        partials[2].fillRows(rowCount, position.sequence());
+    }
 
-private int findCandidate(long[] times, long threshold, int start, int end) {
-int row = start;
-while (row < end && (times[row] ^ orderMask) < threshold) {
-row++;
-}
-return row;
-}
+    private int findCandidate(long[] times, long threshold, int start, int end) {
+        int row = start;
+        while (row < end && (times[row] ^ orderMask) < threshold) {
+            row++;
+        }
+        return row;
+    }
 
-private void addAnyValues(Vector[] inputs, int[] groups, int rowCount) {
+    private void addAnyValues(Vector[] inputs, int[] groups, int rowCount) {
         long[] times = inputs[1].getWords();
         long[] sequences = inputs[2].getWords();
         for (int row = 0; row < rowCount; row++) {

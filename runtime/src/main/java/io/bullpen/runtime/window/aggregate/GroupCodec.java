@@ -1,10 +1,9 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.Position;
-
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
 import java.util.ArrayList;
@@ -51,7 +50,7 @@ public final class GroupCodec {
         for (SharedAccumulator shared : accumulators) {
             buffer.setLength(0);
             shared.computePartials(groups, groupCount);
-for (Vector partial : listStoredPartials(shared)) {
+            for (Vector partial : listStoredPartials(shared)) {
                 VectorCodec.writeRows(buffer, partial, ALL_ROWS, groupCount);
             }
             target.writeSlice(buffer.toSlice());
@@ -84,7 +83,8 @@ for (Vector partial : listStoredPartials(shared)) {
                     Stream.generate(source::readSlice).limit(stateCount).toList();
             if (rows.length > 0) {
                 adder.addBatch(
-                        i -> readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i)),
+                        i -> readPartials(
+                                states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i)),
                         groups,
                         rows.length);
             }
@@ -92,15 +92,18 @@ for (Vector partial : listStoredPartials(shared)) {
     }
 
     private static List<Vector> listStoredPartials(SharedAccumulator shared) {
-return shared.accumulator() instanceof FirstLastAccumulator ? List.of(shared.partials()[0]) : List.of(shared.partials());
-}
+        return shared.accumulator() instanceof FirstLastAccumulator
+                ? List.of(shared.partials()[0])
+                : List.of(shared.partials());
+    }
 
-private static Vector[] readPartials(ByteSlice state, int writtenCount, int[] rows, Position paneStart, SharedAccumulator shared) {
+    private static Vector[] readPartials(
+            ByteSlice state, int writtenCount, int[] rows, Position paneStart, SharedAccumulator shared) {
         ByteReader source = new ByteReader(state);
         if (shared.accumulator() instanceof FirstLastAccumulator) {
-FirstLastAccumulator.fillPositions(shared.partials(), rows.length, paneStart);
-}
-for (Vector partial : listStoredPartials(shared)) {
+            FirstLastAccumulator.fillPositions(shared.partials(), rows.length, paneStart);
+        }
+        for (Vector partial : listStoredPartials(shared)) {
             Vector written = new Vector(partial.getType());
             VectorCodec.readRows(source, written, writtenCount);
             partial.gather(written, rows, rows.length);

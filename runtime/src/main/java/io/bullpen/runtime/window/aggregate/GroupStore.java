@@ -11,8 +11,8 @@ import java.util.Arrays;
 final class GroupStore {
     private static final int WORDS_PER_CACHE_LINE = 8;
 
-/** A smaller store has fewer cache lines than a batch has rows. */
-private static final int MIN_PREFETCHED_WORDS = 1 << 12;
+    /** A smaller store has fewer cache lines than a batch has rows. */
+    private static final int MIN_PREFETCHED_WORDS = 1 << 12;
 
     private final IntArrayList freeGroups = new IntArrayList();
     private long[] initialWords = {};
@@ -55,9 +55,9 @@ private static final int MIN_PREFETCHED_WORDS = 1 << 12;
      */
     void prefetchGroups(int[] groups, int groupCount) {
         if (words.length < MIN_PREFETCHED_WORDS) {
-return;
-}
-int stride = getStride();
+            return;
+        }
+        int stride = getStride();
         long bits = 0;
         for (int offset = stride - 1; offset > -WORDS_PER_CACHE_LINE && stride > 0; offset -= WORDS_PER_CACHE_LINE) {
             for (int i = 0; i < groupCount; i++) {

@@ -62,26 +62,26 @@ final class IntegerSumAccumulator implements Accumulator {
     }
 
     @Override
-public void addRun(Vector[] inputs, int group, int start, int end) {
-long[] words = inputs[0].getWords();
-long sum = 0;
-long magnitudeBits = 0;
-for (int row = start; row < end; row++) {
-sum += words[row];
-magnitudeBits |= words[row] ^ (words[row] >> 63);
-}
-int index = group * store.getStride() + offset;
-if (magnitudeBits < Long.MAX_VALUE / Vector.BATCH_CAPACITY) {
-addWord(store.getWords(), index, sum);
-return;
-}
-for (int row = start; row < end; row++) {
-addWord(store.getWords(), index, words[row]);
-}
-}
+    public void addRun(Vector[] inputs, int group, int start, int end) {
+        long[] words = inputs[0].getWords();
+        long sum = 0;
+        long magnitudeBits = 0;
+        for (int row = start; row < end; row++) {
+            sum += words[row];
+            magnitudeBits |= words[row] ^ (words[row] >> 63);
+        }
+        int index = group * store.getStride() + offset;
+        if (magnitudeBits < Long.MAX_VALUE / Vector.BATCH_CAPACITY) {
+            addWord(store.getWords(), index, sum);
+            return;
+        }
+        for (int row = start; row < end; row++) {
+            addWord(store.getWords(), index, words[row]);
+        }
+    }
 
-@Override
-public void addValues(Vector[] inputs, int[] groups, int rowCount) {
+    @Override
+    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         if (inputs[0].isWide()) {
             addHighWords(inputs[0], groups, rowCount);
         }
