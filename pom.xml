@@ -14,6 +14,7 @@
     <module>planner</module>
     <module>runtime</module>
     <module>environment</module>
+    <module>security</module>
     <module>simulation</module>
     <module>exchange</module>
     <module>formats</module>
@@ -87,6 +88,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-security</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

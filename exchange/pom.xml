@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-security</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
       <artifactId>bullpen-environment</artifactId>
     </dependency>
     <dependency>

@@ -1,6 +1,5 @@
 package io.bullpen.benchmark;
 
-import io.bullpen.catalog.Namespace;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
@@ -24,24 +23,23 @@ import java.util.function.Consumer;
  * @param conditions facts about the cluster, for the report
  */
 public record Benchmark(
-        String kafkaAddresses, Connection connection, ClusterProcesses processes, Map<String, Object> conditions) {
+        KafkaTarget kafka, Connection connection, ClusterProcesses processes, Map<String, Object> conditions) {
     private static final String SOURCE_COMPRESSION = "lz4";
 
     /** Leaves the workload's tables, queries and topics in the cluster. {@code progress} gets a line every few seconds. */
     public Report runWorkload(BenchmarkSettings settings, Consumer<String> progress)
             throws SQLException, IOException, InterruptedException {
-        try (KafkaLogService log =
-                new KafkaLogService(kafkaAddresses, Map.of("compression.type", SOURCE_COMPRESSION))) {
+        try (KafkaLogService log = kafka.openLog(SOURCE_COMPRESSION)) {
             createEmptySource(log, settings.feed().destination());
             ClusterClient cluster = new ClusterClient(connection);
             cluster.createTables(settings.workload());
-            BenchmarkRun run = new BenchmarkRun(settings, log, cluster, processes, progress);
+            BenchmarkRun run = new BenchmarkRun(settings, log, kafka.namespace(), cluster, processes, progress);
             Measurements measurements = settings.feed().schedule().paced() ? run.runPaced() : run.runPreloaded();
 
             progress.accept("Comparing the output with the reference");
             VerificationReport verification = OutputVerifier.verifyOutput(
                     log,
-                    Namespace.DEFAULT,
+                    kafka.namespace(),
                     settings.chooseVerification(run.getSentRecordCount()).withQueries(run.getRetainedQueryNames()));
             progress.accept(verification.formatText());
             Map<String, Object> runConditions = describeConditions(settings);

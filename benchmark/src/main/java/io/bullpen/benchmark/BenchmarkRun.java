@@ -35,6 +35,7 @@ final class BenchmarkRun {
 
     private final BenchmarkSettings settings;
     private final KafkaLogService log;
+    private final Namespace namespace;
     private final ClusterClient cluster;
     private final ClusterProcesses processes;
     private final Consumer<String> progress;
@@ -46,11 +47,13 @@ final class BenchmarkRun {
     BenchmarkRun(
             BenchmarkSettings settings,
             KafkaLogService log,
+            Namespace namespace,
             ClusterClient cluster,
             ClusterProcesses processes,
             Consumer<String> progress) {
         this.settings = settings;
         this.log = log;
+        this.namespace = namespace;
         this.cluster = cluster;
         this.processes = processes;
         this.progress = progress;
@@ -60,10 +63,9 @@ final class BenchmarkRun {
     /** Measures from the end of the warm-up to the end of the feed. Rows that arrive later still count for latency. */
     Measurements runPaced() throws SQLException, IOException, InterruptedException {
         Duration creationTime = createQueries();
-        Collection<QueryEntry> queries =
-                CatalogLog.readCatalog(log, Namespace.DEFAULT).join().queries().values().stream()
-                        .filter(query -> query.endNanos() == QueryEntry.NO_END)
-                        .toList();
+        Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
+                .filter(query -> query.endNanos() == QueryEntry.NO_END)
+                .toList();
         try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(

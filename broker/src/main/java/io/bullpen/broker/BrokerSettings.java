@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -66,6 +67,20 @@ public record BrokerSettings(
     /** Returns the {@code host:port} that clients connect to. */
     public String getAddress() {
         return host + ":" + port;
+    }
+
+    public BrokerSettings withProperties(Map<String, String> newProperties) {
+        return new BrokerSettings(id, dataDirectory, host, port, controllerPort, quorum, sync, newProperties);
+    }
+
+    /** Returns true if every listener has TLS and authenticates its clients. */
+    public boolean isSecured() {
+        boolean mutualTls = "required".equals(properties.get("ssl.client.auth"));
+        return Arrays.stream(properties
+                        .getOrDefault("listener.security.protocol.map", "")
+                        .split(",", -1))
+                .map(String::strip)
+                .allMatch(entry -> entry.endsWith(":SASL_SSL") || (mutualTls && entry.endsWith(":SSL")));
     }
 
     private static int findFreePort() {

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,15 +24,25 @@ public record Catalog(
         long version,
         int nextId,
         @Nullable LeaderEntry leader,
+        SortedMap<String, UserEntry> users,
         SortedMap<String, StreamEntry> streams,
         SortedMap<String, ReferenceEntry> references,
         SortedMap<Integer, QueryEntry> queries,
         SortedMap<Integer, DataflowEntry> dataflows,
         SortedMap<Integer, PlanEntry> plans) {
     public static final Catalog EMPTY = new Catalog(
-            0, 1, null, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+            0,
+            1,
+            null,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>());
 
     public Catalog {
+        users = Collections.unmodifiableSortedMap(users);
         streams = Collections.unmodifiableSortedMap(streams);
         references = Collections.unmodifiableSortedMap(references);
         queries = Collections.unmodifiableSortedMap(queries);
@@ -43,6 +54,7 @@ public record Catalog(
     public Catalog apply(List<CatalogChange> changes) {
         int newNextId = nextId;
         LeaderEntry newLeader = leader;
+        SortedMap<String, UserEntry> newUsers = new TreeMap<>(users);
         SortedMap<String, StreamEntry> newStreams = new TreeMap<>(streams);
         SortedMap<String, ReferenceEntry> newReferences = new TreeMap<>(references);
         SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
@@ -51,6 +63,8 @@ public record Catalog(
         for (CatalogChange change : changes) {
             switch (change) {
                 case LeaderEntry entry -> newLeader = entry;
+                case UserEntry entry -> newUsers.put(entry.name(), entry);
+                case CatalogChange.RemoveUser(String name) -> newUsers.remove(name);
                 case StreamEntry entry -> newStreams.put(entry.table().name(), entry);
                 case ReferenceEntry entry -> newReferences.put(entry.table().name(), entry);
                 case QueryEntry entry -> {
@@ -90,7 +104,19 @@ public record Catalog(
             }
         }
         return new Catalog(
-                version + 1, newNextId, newLeader, newStreams, newReferences, newQueries, newDataflows, newPlans);
+                version + 1,
+                newNextId,
+                newLeader,
+                newUsers,
+                newStreams,
+                newReferences,
+                newQueries,
+                newDataflows,
+                newPlans);
+    }
+
+    public Optional<UserEntry> findUser(String name) {
+        return Optional.ofNullable(users.get(name));
     }
 
     public PlanEntry getPlan(int dataflowId) {

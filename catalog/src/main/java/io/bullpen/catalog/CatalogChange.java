@@ -10,6 +10,8 @@ public sealed interface CatalogChange
                 QueryEntry,
                 DataflowEntry,
                 PlanEntry,
+                UserEntry,
+                CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.AddMark,
                 CatalogChange.CompleteMerge,
@@ -28,6 +30,9 @@ public sealed interface CatalogChange
 
     /** Appends to {@link ReferenceEntry#changes}. */
     record ChangeReference(String table, ReferenceEntry.Change change) implements CatalogChange {}
+
+    /** Removes a user who owns no query. */
+    record RemoveUser(String name) implements CatalogChange {}
 
     /** Removes a table that no query reads. */
     record RemoveTable(String table) implements CatalogChange {}

@@ -6,6 +6,14 @@ import io.bullpen.environment.log.LogPartition;
 public record Namespace(String prefix) {
     public static final Namespace DEFAULT = new Namespace("bullpen");
 
+    public Namespace {
+        // Without dots, no prefix can extend into the names of another.
+        if (!prefix.matches("[a-zA-Z0-9_-]{1,64}")) {
+            throw new IllegalArgumentException(
+                    "the prefix is \"%s\"; use 1 to 64 letters, digits, hyphens and underscores".formatted(prefix));
+        }
+    }
+
     public LogPartition getCatalogPartition() {
         return new LogPartition(prefix + ".catalog", 0);
     }

@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Command;
             BenchCommand.class,
             VerifyCommand.class,
             ReferenceCommand.class,
+            CredentialsCommand.class,
             CoordinatorCommand.class,
             WorkerCommand.class,
             BrokerCommand.class
@@ -52,7 +54,14 @@ public final class BullpenCommand {
     }
 
     public static CommandLine createCommandLine() {
+        return createCommandLine(System.getenv());
+    }
+
+    static CommandLine createCommandLine(Map<String, String> environment) {
+        ConfiguredDefaults defaults = new ConfiguredDefaults(environment);
         return new CommandLine(new BullpenCommand())
+                .addMixin("defaults", defaults)
+                .setDefaultValueProvider(defaults)
                 .registerConverter(Duration.class, BullpenCommand::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((failure, commandLine, _) -> {

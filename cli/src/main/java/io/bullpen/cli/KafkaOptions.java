@@ -1,15 +1,14 @@
 package io.bullpen.cli;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cli.local.ClusterAccess;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.kafka.KafkaLogService;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -45,15 +44,21 @@ public final class KafkaOptions {
     @Option(
             names = "--prefix",
             paramLabel = "NAME",
-            description = "The prefix of Bullpen's topics and transactional IDs.")
-    private String prefix = Namespace.DEFAULT.prefix();
+            description =
+                    "The prefix of Bullpen's topics and transactional IDs. Default: the local cluster's, or bullpen.")
+    private @Nullable String prefix;
 
     public Path getDataDirectory() {
         return directory.getDirectory();
     }
 
-    public Namespace getNamespace() {
-        return new Namespace(prefix);
+    public Namespace getNamespace() throws IOException {
+        return new Namespace(resolveAccess().prefix());
+    }
+
+    /** Returns a log service that can read every table, including those on other Kafka clusters. */
+    public LogService connectRoutingLog() throws IOException, InterruptedException {
+        return connectLog(Map.of()).withRemoteTopics();
     }
 
     /** Returns a log service whose brokers have answered. The user's properties override {@code defaultProperties}. */
@@ -85,19 +90,21 @@ public final class KafkaOptions {
                 ? "no answer within " + connectTimeout.toSeconds() + " s"
                 : Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
         return new CommandException(
-                "cannot use Kafka at %s (%s); check the address and that the brokers run".formatted(servers, reason),
+                "cannot use Kafka at %s (%s); check the address, --kafka-config, the ACLs and that the brokers run"
+                        .formatted(servers, reason),
                 failure);
     }
 
     private Map<String, String> readProperties(Map<String, String> defaults) throws IOException {
         Map<String, String> merged = new TreeMap<>(defaults);
-        if (propertiesFile != null) {
-            try (Reader reader = Files.newBufferedReader(propertiesFile)) {
-                Properties properties = new Properties();
-                properties.load(reader);
-                properties.forEach((name, value) -> merged.put(name.toString(), value.toString()));
-            }
-        }
+        merged.putAll(PropertiesFile.readProperties(resolveAccess().kafkaConfig()));
         return merged;
+    }
+
+    private ClusterAccess resolveAccess() throws IOException {
+        ClusterAccess base = bootstrapServers != null
+                ? ClusterAccess.DEFAULT
+                : directory.openCluster().readTopology().access();
+        return base.withOverrides(prefix, propertiesFile, null);
     }
 }

@@ -6,7 +6,6 @@ import io.bullpen.reference.store.LogRecordStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ final class ReferenceCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (LogService log = kafka.connectLog(Map.of())) {
+        try (LogService log = kafka.connectRoutingLog()) {
             for (String queryName : queryNames != null ? queryNames : listQueryNames(log)) {
                 command.commandLine().getErr().printf("%s: %,d rows%n", queryName, printRows(log, queryName));
             }
@@ -45,7 +44,7 @@ final class ReferenceCommand implements Callable<Integer> {
         return 0;
     }
 
-    private List<String> listQueryNames(LogService log) {
+    private List<String> listQueryNames(LogService log) throws IOException {
         try (LogRecordStore store = new LogRecordStore(log)) {
             List<String> names = store.readCatalog(kafka.getNamespace()).queries().values().stream()
                     .map(entry -> entry.query().name())
@@ -59,7 +58,7 @@ final class ReferenceCommand implements Callable<Integer> {
     }
 
     /** Returns the row count. */
-    private long printRows(LogService log, String queryName) {
+    private long printRows(LogService log, String queryName) throws IOException {
         PrintWriter output = command.commandLine().getOut();
         AtomicLong rowCount = new AtomicLong();
         ExpectedRows.printRows(log, kafka.getNamespace(), queryName, row -> {

@@ -1,6 +1,7 @@
 package io.bullpen.cli;
 
 import io.bullpen.cli.local.ClusterTopology;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,18 @@ public final class TopologyOptions {
             description = "Confine each worker to one core per thread, with taskset. Default: off.")
     private @Nullable Boolean pinWorkers;
 
+    @Option(names = "--kafka-config", paramLabel = "FILE", description = "A file of client properties for --kafka.")
+    private @Nullable Path kafkaConfig;
+
+    @Option(names = "--prefix", paramLabel = "NAME", description = "The prefix of the topics. Default: bullpen.")
+    private @Nullable String prefix;
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIRECTORY",
+            description = "Require TLS and passwords. See 'bullpen credentials'.")
+    private @Nullable Path credentialsDirectory;
+
     public Optional<Integer> findBasePort() {
         return Optional.ofNullable(basePort);
     }
@@ -64,6 +77,7 @@ public final class TopologyOptions {
                 threadCount != null ? threadCount : base.threadCount(),
                 workerHeap != null ? workerHeap : base.workerHeap(),
                 sync != null ? sync : base.sync(),
-                pinWorkers != null ? pinWorkers : base.pinWorkers());
+                pinWorkers != null ? pinWorkers : base.pinWorkers(),
+                base.access().withOverrides(prefix, kafkaConfig, credentialsDirectory));
     }
 }

@@ -7,7 +7,6 @@ import io.bullpen.reference.verification.VerificationReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -57,7 +56,7 @@ final class VerifyCommand implements Callable<Integer> {
                     keyFraction,
                     Objects.requireNonNullElse(seed, new SplittableRandom().nextLong()));
         }
-        try (LogService log = kafka.connectLog(Map.of())) {
+        try (LogService log = kafka.connectRoutingLog()) {
             VerificationReport report = OutputVerifier.verifyOutput(log, kafka.getNamespace(), options);
             command.commandLine().getOut().println(report.formatText());
             return report.isSuccess() ? 0 : 1;

@@ -8,6 +8,8 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RemoteTopic;
+import io.bullpen.environment.log.RoutingLogService;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
@@ -18,6 +20,7 @@ import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.ReceiveArena;
 import io.bullpen.kafka.client.RetryPolicy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +34,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.config.provider.EnvVarConfigProvider;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.record.TimestampType;
@@ -50,6 +58,19 @@ public final class KafkaLogService implements LogService {
     private static final int MAX_MESSAGE_BYTES = (8 << 20) + (64 << 10);
 
     private static final int MAX_IDLE_SESSION_COUNT = 8;
+
+    private static final Map<String, String> SECRET_PROVIDERS = Map.of(
+            "config.providers", "file,env",
+            "config.providers.file.class", FileConfigProvider.class.getName(),
+            "config.providers.env.class", EnvVarConfigProvider.class.getName());
+
+    private static final List<AclOperation> TOPIC_OPERATIONS = List.of(
+            AclOperation.CREATE,
+            AclOperation.DELETE,
+            AclOperation.DESCRIBE,
+            AclOperation.DESCRIBE_CONFIGS,
+            AclOperation.READ,
+            AclOperation.WRITE);
 
     private final String bootstrapServers;
     private final AdminClientConfig configuration;
@@ -94,6 +115,46 @@ public final class KafkaLogService implements LogService {
                     e);
         }
         topicCreator = new TopicCreator(admin, openSession(MemoryPool.NONE));
+    }
+
+    /** Returns a service that also reads the topics of other clusters, and whose closing closes this one. */
+    public LogService withRemoteTopics() {
+        return new RoutingLogService(
+                this, topic -> CompletableFuture.supplyAsync(() -> openRemote(topic), Thread::startVirtualThread));
+    }
+
+    private static LogService openRemote(RemoteTopic topic) {
+        Map<String, String> properties = new HashMap<>(topic.clientProperties());
+        properties.putAll(SECRET_PROVIDERS);
+        try {
+            return new KafkaLogService(
+                    properties.getOrDefault(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, ""), properties);
+        } catch (LogException e) {
+            // Kafka's parser of login settings quotes them in its errors, so the cause is not passed on.
+            boolean mayQuoteSecret = !(e.getCause() instanceof ConfigException);
+            throw new LogException(
+                    Reason.UNAVAILABLE,
+                    "cannot create a client for topic \"%s\"; check its properties, and that every node has the files and variables they name%s"
+                            .formatted(topic.formatAddress(), mayQuoteSecret ? "" : " (" + e.getMessage() + ")"),
+                    null);
+        }
+    }
+
+    /** Fails with the names of the operations that Bullpen needs on its own topics and is denied on {@code topic}. */
+    public CompletableFuture<Void> checkPermissions(String topic) {
+        var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+        return adaptFuture(
+                        "describe topic \"%s\"".formatted(topic),
+                        admin.describeTopics(List.of(topic), options).allTopicNames())
+                .thenAccept(descriptions -> {
+                    List<AclOperation> denied = new ArrayList<>(TOPIC_OPERATIONS);
+                    denied.removeAll(Objects.requireNonNullElse(
+                            Objects.requireNonNull(descriptions.get(topic)).authorizedOperations(), TOPIC_OPERATIONS));
+                    if (!denied.isEmpty()) {
+                        throw new LogException(
+                                Reason.REFUSED, "Kafka denies %s on topic \"%s\"".formatted(denied, topic), null);
+                    }
+                });
     }
 
     @Override

@@ -51,15 +51,7 @@ class AuthenticationTest {
                 "sasl.mechanism.inter.broker.protocol", "PLAIN",
                 "listener.name.plaintext.plain.sasl.jaas.config",
                         LOGIN_MODULE + "username=test password=right user_test=right;");
-        return new BrokerSettings(
-                base.id(),
-                base.dataDirectory(),
-                base.host(),
-                base.port(),
-                base.controllerPort(),
-                base.quorum(),
-                true,
-                properties);
+        return base.withProperties(properties);
     }
 
     private static KafkaLogService openService(BrokerSettings settings, String password) {

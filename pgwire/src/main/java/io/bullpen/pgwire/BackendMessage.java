@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** A message to the client. The constants and factories have the names that the protocol gives the messages. */
 @FunctionalInterface
 interface BackendMessage {
-    BackendMessage ENCRYPTION_REFUSED = output -> output.writeByte('N');
     BackendMessage AUTHENTICATION_OK = of('R', body -> body.writeInt(0));
     BackendMessage PARSE_COMPLETE = of('1', _ -> {});
     BackendMessage BIND_COMPLETE = of('2', _ -> {});
@@ -27,6 +26,18 @@ interface BackendMessage {
             body.writeInt(version).writeInt(unknownOptions.size());
             unknownOptions.forEach(option -> writeString(body, option));
         });
+    }
+
+    static BackendMessage ofAuthenticationSasl(String mechanism) {
+        return ofAuthentication(10, mechanism + "\0\0");
+    }
+
+    static BackendMessage ofAuthenticationSaslContinue(String challenge) {
+        return ofAuthentication(11, challenge);
+    }
+
+    static BackendMessage ofAuthenticationSaslFinal(String signature) {
+        return ofAuthentication(12, signature);
     }
 
     static BackendMessage ofBackendKeyData(long cancelKey) {
@@ -92,6 +103,10 @@ interface BackendMessage {
     static void writeString(ByteBuf output, String text) {
         output.writeCharSequence(text.replace("\0", "\\0"), StandardCharsets.UTF_8);
         output.writeByte(0);
+    }
+
+    private static BackendMessage ofAuthentication(int code, String data) {
+        return of('R', body -> body.writeInt(code).writeCharSequence(data, StandardCharsets.UTF_8));
     }
 
     private static BackendMessage ofErrorResponse(String severity, QueryException error) {

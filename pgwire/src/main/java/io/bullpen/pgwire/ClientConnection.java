@@ -1,12 +1,15 @@
 package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
+import io.bullpen.security.Authenticator;
+import io.bullpen.security.Credentials;
 import io.bullpen.session.SqlService;
 import io.bullpen.session.SqlSession;
 import io.netty.channel.Channel;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The life cycle of one connection, on its own virtual thread. */
 final class ClientConnection implements Runnable {
@@ -16,56 +19,79 @@ final class ClientConnection implements Runnable {
     private final Handshake handshake;
     private final SqlService service;
     private final CancelRegistry cancelRegistry;
+    private final @Nullable Authenticator authenticator;
+    private final FrameDecoder decoder = new FrameDecoder();
     private boolean forwarded;
 
-    ClientConnection(MessageChannel channel, SqlService service, CancelRegistry cancelRegistry) {
+    /** Installs the handlers of the socket, on its event loop. */
+    ClientConnection(
+            MessageChannel channel,
+            SqlService service,
+            CancelRegistry cancelRegistry,
+            @Nullable Authenticator authenticator) {
         this.channel = channel;
         this.handshake = new Handshake(channel);
         this.service = service;
         this.cancelRegistry = cancelRegistry;
+        this.authenticator = authenticator;
+        if (authenticator == null) {
+            decoder.allowLargeMessages();
+        }
+        channel.getSocket().pipeline().addLast(new EncryptionNegotiator(getCredentials()), decoder, channel);
     }
 
     @Override
     public void run() {
+        Future<?> handshakeTimeout = scheduleHandshakeTimeout();
         try {
-            serveRequest(readRequest());
+            serveRequest(handshake.readRequest(), handshakeTimeout);
         } catch (QueryException e) {
             channel.write(BackendMessage.ofFatalError(e));
         } catch (ConnectionClosedException | InterruptedException _) {
             // No client remains to receive an error.
         } finally {
+            handshakeTimeout.cancel(false);
             if (!forwarded) {
                 channel.flushAndClose();
             }
         }
     }
 
-    private StartupRequest readRequest() throws InterruptedException {
+    private @Nullable Credentials getCredentials() {
+        return authenticator == null ? null : authenticator.getCredentials();
+    }
+
+    private Future<?> scheduleHandshakeTimeout() {
         Channel socket = channel.getSocket();
-        Future<?> timeout = socket.eventLoop()
+        return socket.eventLoop()
                 .schedule(
                         () -> {
                             var _ = socket.close();
                         },
                         HANDSHAKE_TIMEOUT_SECONDS,
                         TimeUnit.SECONDS);
-        try {
-            return handshake.readRequest();
-        } finally {
-            timeout.cancel(false);
-        }
     }
 
-    private void serveRequest(StartupRequest request) throws InterruptedException {
+    private void serveRequest(StartupRequest request, Future<?> handshakeTimeout) throws InterruptedException {
         if (request instanceof StartupRequest.Cancel cancel && cancelRegistry.tryCancel(cancel.key())) {
             return;
         }
+        // Most drivers send a cancel request without TLS.
+        if (authenticator != null && request instanceof StartupRequest.Connect) {
+            handshake.checkEncrypted();
+        }
         Optional<String> leaderAddress = service.findForwardingAddress();
         if (leaderAddress.isPresent()) {
-            LeaderProxy.forwardConnection(channel.getSocket(), request, leaderAddress.get());
+            LeaderProxy.forwardConnection(channel.getSocket(), request, leaderAddress.get(), getCredentials());
             forwarded = true;
         } else if (request instanceof StartupRequest.Connect connect) {
-            serveSession(handshake.authenticateUser(connect));
+            if (authenticator != null) {
+                handshake.authenticateUser(connect.getUser(), authenticator);
+                decoder.allowLargeMessages();
+            }
+            handshakeTimeout.cancel(false);
+            channel.write(BackendMessage.AUTHENTICATION_OK);
+            serveSession(connect.getUser());
         }
     }
 

@@ -20,6 +20,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     private boolean started;
     private boolean failed;
+    private volatile boolean largeMessagesAllowed;
+
+    /** Lifts the size limit that applies to a client before it has authenticated. */
+    void allowLargeMessages() {
+        largeMessagesAllowed = true;
+    }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
@@ -38,7 +44,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         }
         char type = started ? (char) input.readUnsignedByte() : FrontendMessage.UNTYPED;
         input.skipBytes(Integer.BYTES);
-        started = started || !Handshake.isEncryptionRequest(input.getInt(input.readerIndex()));
+        started = true;
         byte[] body = new byte[length - Integer.BYTES];
         input.readBytes(body);
         output.add(new FrontendMessage(type, body));
@@ -46,7 +52,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     private void checkLength(int length) {
         int minLength = started ? Integer.BYTES : 2 * Integer.BYTES;
-        int maxLength = started ? MAX_MESSAGE_BYTES : MAX_STARTUP_BYTES;
+        int maxLength = started && largeMessagesAllowed ? MAX_MESSAGE_BYTES : MAX_STARTUP_BYTES;
         if (length < minLength || length > maxLength) {
             failed = true;
             throw new QueryException(

@@ -2,15 +2,21 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.security.Authenticator;
+import io.bullpen.security.ScramExchange;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The start of a connection: encryption, protocol version and authentication. */
+/** The start of a connection: protocol version and authentication. */
 final class Handshake {
-    private static final int TLS_REQUEST_CODE = 80_877_103;
-    private static final int GSS_REQUEST_CODE = 80_877_104;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Handshake.class);
     private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
 
     private final MessageChannel channel;
@@ -19,35 +25,55 @@ final class Handshake {
         this.channel = channel;
     }
 
-    static boolean isEncryptionRequest(int code) {
-        return code == TLS_REQUEST_CODE || code == GSS_REQUEST_CODE;
+    StartupRequest readRequest() throws InterruptedException {
+        FrontendMessage message = channel.readMessage();
+        int code = message.readInt();
+        return code == StartupRequest.CANCEL_CODE
+                ? new StartupRequest.Cancel(message.readLong(), message.hasRemaining())
+                : readConnectRequest(code, message);
     }
 
-    StartupRequest readRequest() throws InterruptedException {
-        while (true) {
-            FrontendMessage message = channel.readMessage();
-            int code = message.readInt();
-            if (isEncryptionRequest(code)) {
-                negotiateEncryption();
-            } else if (code == StartupRequest.CANCEL_CODE) {
-                return new StartupRequest.Cancel(message.readLong(), message.hasRemaining());
-            } else {
-                return readConnectRequest(code, message);
-            }
+    void checkEncrypted() {
+        if (channel.getSocket().pipeline().get(SslHandler.class) == null) {
+            throw new QueryException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "this coordinator requires TLS; connect with sslmode=verify-ca");
         }
     }
 
-    /** Returns the user of the session. Every user is trusted. */
-    String authenticateUser(StartupRequest.Connect request) {
-        channel.write(BackendMessage.AUTHENTICATION_OK);
-        return request.getUser();
+    /** Returns once the client has proved the password of {@code user}. */
+    void authenticateUser(String user, Authenticator authenticator) throws InterruptedException {
+        FrontendMessage first = requestResponse(BackendMessage.ofAuthenticationSasl(ScramExchange.MECHANISM));
+        byte[] firstBody = first.readString().equals(ScramExchange.MECHANISM) ? first.readValue() : null;
+        if (firstBody == null) {
+            throw createSaslError();
+        }
+        ScramExchange exchange = authenticator.startExchange(user, FrontendMessage.decodeUtf8(firstBody));
+        FrontendMessage last = requestResponse(BackendMessage.ofAuthenticationSaslContinue(exchange.formatChallenge()));
+        Optional<String> signature = exchange.verifyResponse(FrontendMessage.decodeUtf8(last.getBody()));
+        if (signature.isEmpty()) {
+            LOGGER.warn(
+                    "Password authentication failed for a SQL client at {}",
+                    channel.getSocket().remoteAddress());
+            throw new QueryException(
+                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(user));
+        }
+        channel.write(BackendMessage.ofAuthenticationSaslFinal(signature.get()));
     }
 
-    /** Declines, after which the client continues in plain text or disconnects. */
-    private void negotiateEncryption() throws InterruptedException {
-        channel.write(BackendMessage.ENCRYPTION_REFUSED);
+    private FrontendMessage requestResponse(BackendMessage request) throws InterruptedException {
+        channel.write(request);
         channel.flush();
-        channel.awaitCapacity();
+        FrontendMessage response = channel.readMessage();
+        if (response.getType() != 'p') {
+            throw createSaslError();
+        }
+        return response;
+    }
+
+    private static QueryException createSaslError() {
+        return new QueryException(
+                SqlState.PROTOCOL_VIOLATION, "expected a SASL response for " + ScramExchange.MECHANISM);
     }
 
     private StartupRequest readConnectRequest(int version, FrontendMessage message) {

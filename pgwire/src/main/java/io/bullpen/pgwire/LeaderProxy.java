@@ -2,6 +2,7 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,7 +12,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the bytes of one socket to another, with backpressure. A pair connects a standby's client to the leader. */
 final class LeaderProxy extends ChannelInboundHandlerAdapter {
@@ -24,7 +27,9 @@ final class LeaderProxy extends ChannelInboundHandlerAdapter {
     }
 
     /** Sends {@code request} to {@code address}, after which the event loop owns both sockets. */
-    static void forwardConnection(Channel client, StartupRequest request, String address) throws InterruptedException {
+    static void forwardConnection(
+            Channel client, StartupRequest request, String address, @Nullable Credentials credentials)
+            throws InterruptedException {
         if (request.forwarded()) {
             throw new QueryException(
                     SqlState.CANNOT_CONNECT_NOW, "the leader is changing; connect again in a few seconds");
@@ -34,6 +39,9 @@ final class LeaderProxy extends ChannelInboundHandlerAdapter {
             if (!client.isActive()) {
                 var _ = leader.close();
                 return;
+            }
+            if (credentials != null) {
+                leader.pipeline().addFirst(new SslHandler(credentials.createClientEngine()));
             }
             client.pipeline().replace(MessageChannel.class, "proxy", new LeaderProxy(leader));
             var _ = leader.writeAndFlush(request.encodeForwarded());

@@ -2,6 +2,7 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.security.Authenticator;
 import io.bullpen.session.SqlService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a {@link SqlService} to PostgreSQL clients. */
 public final class PgServer implements AutoCloseable {
@@ -35,16 +37,17 @@ public final class PgServer implements AutoCloseable {
     /**
      * Listens on {@code address}; port 0 selects a free port.
      *
+     * @param authenticator null to accept any user, without TLS
      * @throws UncheckedIOException with a message for the user, if the address cannot be bound
      */
-    public static PgServer start(InetSocketAddress address, SqlService service) {
+    public static PgServer start(InetSocketAddress address, SqlService service, @Nullable Authenticator authenticator) {
         EventLoopGroup eventLoops =
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("pgwire"), NioIoHandler.newFactory());
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childHandler(new ConnectionInitializer(service))
+                .childHandler(new ConnectionInitializer(service, authenticator))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -78,17 +81,19 @@ public final class PgServer implements AutoCloseable {
 
     private static final class ConnectionInitializer extends ChannelInitializer<SocketChannel> {
         private final SqlService service;
+        private final @Nullable Authenticator authenticator;
         private final CancelRegistry cancelRegistry = new CancelRegistry();
         private final AtomicInteger connectionCount = new AtomicInteger();
 
-        ConnectionInitializer(SqlService service) {
+        ConnectionInitializer(SqlService service, @Nullable Authenticator authenticator) {
             this.service = service;
+            this.authenticator = authenticator;
         }
 
         @Override
         protected void initChannel(SocketChannel socket) {
             MessageChannel channel = new MessageChannel(socket);
-            socket.pipeline().addLast(new FrameDecoder(), channel);
+            ClientConnection connection = new ClientConnection(channel, service, cancelRegistry, authenticator);
             var _ = socket.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
             if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
                 channel.write(BackendMessage.ofFatalError(new QueryException(
@@ -97,9 +102,7 @@ public final class PgServer implements AutoCloseable {
                 channel.flushAndClose();
                 return;
             }
-            Thread.ofVirtual()
-                    .name("sql-" + socket.remoteAddress())
-                    .start(new ClientConnection(channel, service, cancelRegistry));
+            Thread.ofVirtual().name("sql-" + socket.remoteAddress()).start(connection);
         }
     }
 }

@@ -25,7 +25,7 @@ class SocketClientTest {
     @Test
     void namesAPortThatIsInUse() {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), coordinator.getPort());
-        assertThatThrownBy(() -> PgServer.start(address, coordinator))
+        assertThatThrownBy(() -> PgServer.start(address, coordinator, null))
                 .hasMessageContaining(":" + coordinator.getPort())
                 .hasMessageContaining("choose another");
     }

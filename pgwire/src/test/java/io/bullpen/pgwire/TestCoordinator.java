@@ -4,12 +4,16 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.UserEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.cluster.coordinator.StatisticsStore;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.security.Authenticator;
+import io.bullpen.security.Credentials;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
@@ -20,6 +24,7 @@ import io.bullpen.session.SqlSession;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
@@ -36,6 +41,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A server for the real engine over a catalog in memory, with two additional statements whose results never end. */
 final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable {
@@ -52,12 +58,28 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     private final AtomicReference<Catalog> catalog = new AtomicReference<>(Catalog.EMPTY);
     private final StatisticsStore statistics = new StatisticsStore();
     private final Simulator simulator = new Simulator(1);
-    private final SqlEngine engine = new SqlEngine(
-            this,
-            new SimulatedLog(simulator).connect(new SimulatedProcess(simulator)),
-            Namespace.DEFAULT,
-            InstantSource.system());
-    private final PgServer server = PgServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this);
+    private final SqlEngine engine;
+    private final PgServer server;
+
+    TestCoordinator() {
+        engine = createEngine(false);
+        server = startServer(null);
+    }
+
+    TestCoordinator(Credentials credentials) throws IOException {
+        engine = createEngine(true);
+        server = startServer(new Authenticator(
+                credentials, user -> getCatalog().findUser(user).map(UserEntry::verifier)));
+    }
+
+    private SqlEngine createEngine(boolean authenticated) {
+        LogService log = new SimulatedLog(simulator).connect(new SimulatedProcess(simulator));
+        return new SqlEngine(this, log, Namespace.DEFAULT, InstantSource.system(), authenticated);
+    }
+
+    private PgServer startServer(@Nullable Authenticator authenticator) {
+        return PgServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this, authenticator);
+    }
 
     int getPort() {
         return server.getPort();

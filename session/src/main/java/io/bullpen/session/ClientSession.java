@@ -71,6 +71,7 @@ final class ClientSession implements SqlSession {
         if (!control.isLeader()) {
             throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "this coordinator no longer leads; connect again");
         }
+        writes.getUser().checkExists(control.getCatalog());
         return switch (statement) {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> writes.createQuery(create));
@@ -100,7 +101,8 @@ final class ClientSession implements SqlSession {
             case Statement.CloseCursor close -> prepareLocal("CLOSE CURSOR", () -> cursors.closeCursor(close.name()));
             case Statement.Analyze analyze -> planning.prepareAnalyze(analyze);
             case Statement.ResumeQuery resume -> Execution.withoutRows(() -> writes.resumeQuery(resume));
-            case Statement.CreateUser _, Statement.AlterUser _ -> throw createNoUsersError();
+            case Statement.CreateUser create -> Execution.withoutRows(() -> writes.createUser(create));
+            case Statement.AlterUser alter -> Execution.withoutRows(() -> writes.alterUser(alter));
         };
     }
 
@@ -108,7 +110,7 @@ final class ClientSession implements SqlSession {
         return switch (drop.kind()) {
             case TABLE -> Execution.withoutRows(() -> writes.dropTable(drop));
             case QUERY -> Execution.withoutRows(() -> writes.dropQuery(drop));
-            case USER -> throw createNoUsersError();
+            case USER -> Execution.withoutRows(() -> writes.dropUser(drop));
         };
     }
 
@@ -136,13 +138,5 @@ final class ClientSession implements SqlSession {
             effect.run();
             return new Result.Completion(tag);
         });
-    }
-
-    private static QueryException createNoUsersError() {
-        return createUnsupportedError("user management", "every user name is accepted without a password");
-    }
-
-    private static QueryException createUnsupportedError(String feature, String explanation) {
-        return new QueryException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported; " + explanation);
     }
 }

@@ -42,7 +42,7 @@ final class ReadCommands {
                 .or(() -> settings.findView(statement.subject()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
-                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, WORKERS, WATERMARKS, TASKS, or ALL for the settings"
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, WORKERS, WATERMARKS, TASKS, USERS, or ALL for the settings"
                                 .formatted(statement.subject()))));
     }
 

@@ -7,6 +7,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.session.change.CatalogEditor;
+import io.bullpen.session.change.SessionUser;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,10 +18,19 @@ public final class SqlEngine implements SqlService {
     private final Namespace namespace;
     private final CatalogEditor editor;
     private final LogService log;
+    private final boolean authenticated;
     private final ReadBudget readBudget =
             new ReadBudget((int) (Runtime.getRuntime().maxMemory() >> 20) / 2);
 
+    /** Creates an engine for which every user is an administrator. */
     public SqlEngine(ClusterControl control, LogService log, Namespace namespace, InstantSource clock) {
+        this(control, log, namespace, clock, false);
+    }
+
+    /** Roles apply if {@code authenticated}, which says that callers check a password before {@link #openSession}. */
+    public SqlEngine(
+            ClusterControl control, LogService log, Namespace namespace, InstantSource clock, boolean authenticated) {
+        this.authenticated = authenticated;
         this.control = control;
         this.log = log;
         this.namespace = namespace;
@@ -34,7 +44,7 @@ public final class SqlEngine implements SqlService {
                 control,
                 settings,
                 new ReadCommands(control, namespace, settings, new SelectCommands(control, log, readBudget, notices)),
-                new WriteCommands(control, editor, user, notices),
+                new WriteCommands(control, editor, new SessionUser(user, authenticated), notices),
                 new PlanningCommands(control, editor.getSampler()),
                 notices);
     }

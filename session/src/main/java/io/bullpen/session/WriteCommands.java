@@ -7,6 +7,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.session.change.CatalogEditor;
+import io.bullpen.session.change.SessionUser;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.rows.ColumnLists;
 import io.bullpen.session.rows.CopyReader;
@@ -31,15 +32,19 @@ final class WriteCommands {
 
     private final ClusterControl control;
     private final CatalogEditor editor;
-    private final String user;
+    private final SessionUser user;
     private final Consumer<String> clientNotices;
     private long changeCount;
 
-    WriteCommands(ClusterControl control, CatalogEditor editor, String user, Consumer<String> clientNotices) {
+    WriteCommands(ClusterControl control, CatalogEditor editor, SessionUser user, Consumer<String> clientNotices) {
         this.control = control;
         this.editor = editor;
         this.user = user;
         this.clientNotices = clientNotices;
+    }
+
+    SessionUser getUser() {
+        return user;
     }
 
     long getChangeCount() {
@@ -47,11 +52,13 @@ final class WriteCommands {
     }
 
     Result createTable(Statement.CreateTable statement) throws InterruptedException {
+        checkTablePrivilege();
         awaitChange(notices -> editor.createTable(statement, notices));
         return new Result.Completion("CREATE TABLE");
     }
 
     Result dropTable(Statement.Drop statement) throws InterruptedException {
+        checkTablePrivilege();
         awaitDroppedQueries(entry -> CatalogLookup.readsTable(entry, statement.name()));
         awaitChange(notices -> editor.dropTable(statement, notices));
         purgeIfRequested(statement);
@@ -65,7 +72,7 @@ final class WriteCommands {
     }
 
     Result dropQuery(Statement.Drop statement) throws InterruptedException {
-        awaitChange(notices -> editor.dropQuery(statement, notices));
+        awaitChange(notices -> editor.dropQuery(statement, user, notices));
         purgeIfRequested(statement);
         return new Result.Completion("DROP QUERY");
     }
@@ -78,16 +85,33 @@ final class WriteCommands {
                     || control.getStatus().findCommittedNanos(CatalogLookup.getDataflow(catalog, entry))
                             >= entry.endNanos();
         });
-        awaitChange(notices -> editor.resumeQuery(statement, notices));
+        awaitChange(notices -> editor.resumeQuery(statement, user, notices));
         return new Result.Completion("ALTER QUERY");
     }
 
+    Result createUser(Statement.CreateUser statement) throws InterruptedException {
+        awaitChange(notices -> editor.createUser(statement, user, notices));
+        return new Result.Completion("CREATE USER");
+    }
+
+    Result alterUser(Statement.AlterUser statement) throws InterruptedException {
+        awaitChange(notices -> editor.alterUser(statement, user, notices));
+        return new Result.Completion("ALTER USER");
+    }
+
+    Result dropUser(Statement.Drop statement) throws InterruptedException {
+        awaitChange(notices -> editor.dropUser(statement, user, notices));
+        return new Result.Completion("DROP USER");
+    }
+
     Result advanceWatermark(Statement.AdvanceWatermark statement) throws InterruptedException {
+        checkTablePrivilege();
         awaitChange(notices -> editor.advanceWatermark(statement, notices));
         return new Result.Completion("ALTER TABLE");
     }
 
     Result startCopy(Statement.CopyIn statement) {
+        checkTablePrivilege();
         ReferenceTable table = CatalogLookup.requireReference(control.getCatalog(), statement.table())
                 .table();
         return new Result.CopyIn(
@@ -121,7 +145,12 @@ final class WriteCommands {
     }
 
     private int editRows(String table, Function<TableVersion, RowEdit> edit) throws InterruptedException {
+        checkTablePrivilege();
         return awaitChange(notices -> editor.editRows(table, edit, notices)).getRowCount();
+    }
+
+    private void checkTablePrivilege() {
+        user.checkAdministrator(control.getCatalog(), "change tables, their rows and their watermarks");
     }
 
     private void purgeIfRequested(Statement.Drop statement) throws InterruptedException {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class OptionList {
     private final SortedMap<String, Token> values = new TreeMap<>();
 
-    /** Reads the clause if it is next, and refuses options outside {@code knownNames}. */
+    /** Reads the clause if it is next, and refuses options outside {@code knownNames}, which may end in {@code .*}. */
     OptionList(TokenCursor cursor, List<String> knownNames) {
         if (cursor.peekToken(1).matches("(") && cursor.tryConsume("with")) {
             cursor.forEachElement(() -> readOption(cursor, knownNames));
@@ -27,7 +27,7 @@ final class OptionList {
     private void readOption(TokenCursor cursor, List<String> knownNames) {
         Token key = cursor.readToken(Token.Kind.STRING, "an option name in single quotes");
         String name = key.value().toLowerCase(Locale.ROOT);
-        if (!knownNames.contains(name)) {
+        if (name.contains("*") || !knownNames.contains(name.replaceFirst("\\.[a-z0-9._-]+\\z", ".*"))) {
             throw key.createError(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "option '%s' is unknown; the options are '%s'".formatted(name, String.join("', '", knownNames)));

@@ -33,7 +33,8 @@ final class TableParser {
             "partitioner",
             "idle-timeout",
             "max-future-skew",
-            "timestamp-unit");
+            "timestamp-unit",
+            StreamTable.PROPERTY_PREFIX + "*");
     private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
     private static final Set<SqlType> PARTITIONING_TYPES = Set.of(SqlType.VARCHAR, SqlType.INT, SqlType.BIGINT);
     private static final long DEFAULT_MAX_FUTURE_SKEW_NANOS =
@@ -153,6 +154,7 @@ final class TableParser {
                     "a stream has no primary key; remove it, or remove WATERMARK and WITH for a reference table");
         }
         int timeColumnIndex = getTimeColumnIndex();
+        ClientProperties.validateOptions(options);
         options.findValue("connector", text -> text.equalsIgnoreCase("kafka") ? text : null, "'kafka'");
         if (!options.hasValue("idle-timeout", "off")) {
             options.findValue(

@@ -131,12 +131,13 @@ public final class BenchCommand implements Callable<Integer> {
             return LocalBenchmark.runWorkload(new LocalCluster(dataDirectory), settings, progress);
         }
         if (sqlUrl != null) {
-            String kafka = topology.applyTo(ClusterTopology.createDefault()).externalKafka();
-            if (kafka == null) {
+            ClusterTopology remote = topology.applyTo(ClusterTopology.createDefault());
+            if (remote.externalKafka() == null) {
                 throw new CommandException("--url needs the brokers of that cluster; pass --kafka");
             }
             try (Connection connection = SqlConnections.openConnection(sqlUrl)) {
-                return new Benchmark(kafka, connection, ClusterProcesses.REMOTE, Map.of())
+                return new Benchmark(
+                                LocalBenchmark.readKafkaTarget(remote), connection, ClusterProcesses.REMOTE, Map.of())
                         .runWorkload(settings, progress);
             }
         }

@@ -3,8 +3,12 @@ package io.bullpen.cli.bench;
 import io.bullpen.benchmark.Benchmark;
 import io.bullpen.benchmark.BenchmarkSettings;
 import io.bullpen.benchmark.ClusterProcesses;
+import io.bullpen.benchmark.KafkaTarget;
 import io.bullpen.benchmark.Report;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cli.PropertiesFile;
 import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.cli.local.ClusterAccess;
 import io.bullpen.cli.local.ClusterTopology;
 import io.bullpen.cli.local.LocalCluster;
 import io.bullpen.cli.local.LocalStatus;
@@ -30,9 +34,21 @@ final class LocalBenchmark {
                 listProcesses(status, Role.COORDINATOR),
                 listProcesses(status, Role.BROKER));
         try (Connection connection = SqlConnections.openConnection(status.sql())) {
-            return new Benchmark(status.kafka(), connection, processes, describeTopology(cluster.readTopology()))
+            return new Benchmark(
+                            readKafkaTarget(cluster.readTopology()),
+                            connection,
+                            processes,
+                            describeTopology(cluster.readTopology()))
                     .runWorkload(settings, progress);
         }
+    }
+
+    static KafkaTarget readKafkaTarget(ClusterTopology topology) throws IOException {
+        ClusterAccess access = topology.access();
+        return new KafkaTarget(
+                topology.resolveKafka(),
+                PropertiesFile.readProperties(access.kafkaConfig()),
+                new Namespace(access.prefix()));
     }
 
     private static List<ProcessHandle> listProcesses(LocalStatus status, Role role) {

@@ -1,7 +1,6 @@
 package io.bullpen.cli.local;
 
 import io.bullpen.cli.CommandException;
-import io.bullpen.cli.node.HealthReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -79,7 +78,7 @@ final class ClusterStartup {
                 .map(LocalNode::getId)
                 .toList();
         return topology.listNodes(Role.COORDINATOR).stream()
-                .flatMap(node -> HealthReport.tryFetch(node.getHttpUrl()).stream())
+                .flatMap(node -> topology.access().tryFetchHealth(node).stream())
                 .anyMatch(health -> health.leader() && health.workers().containsAll(workerIds));
     }
 

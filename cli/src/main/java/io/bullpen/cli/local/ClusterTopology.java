@@ -25,7 +25,8 @@ public record ClusterTopology(
         @Nullable Integer threadCount,
         @Nullable String workerHeap,
         boolean sync,
-        boolean pinWorkers) {
+        boolean pinWorkers,
+        ClusterAccess access) {
     public ClusterTopology {
         requireRange("--workers", workerCount, 0, 1_000);
         requireRange("--coordinators", coordinatorCount, 1, 5);
@@ -40,12 +41,22 @@ public record ClusterTopology(
 
     public static ClusterTopology createDefault() {
         return new ClusterTopology(
-                Runtime.getRuntime().availableProcessors() < 4 ? 1 : 2, 1, 1, null, 7400, null, null, true, false);
+                Runtime.getRuntime().availableProcessors() < 4 ? 1 : 2,
+                1,
+                1,
+                null,
+                7400,
+                null,
+                null,
+                true,
+                false,
+                ClusterAccess.DEFAULT);
     }
 
     /** Returns the defaults of a cluster whose data will be deleted, so it need not sync. */
     public static ClusterTopology createTemporary(int basePort) {
-        return new ClusterTopology(createDefault().workerCount(), 1, 1, null, basePort, null, null, false, false);
+        return new ClusterTopology(
+                createDefault().workerCount(), 1, 1, null, basePort, null, null, false, false, ClusterAccess.DEFAULT);
     }
 
     public int resolveThreadCount() {

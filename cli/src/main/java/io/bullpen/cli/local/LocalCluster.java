@@ -69,7 +69,8 @@ public final class LocalCluster {
                 .map(NodeProcess::node)
                 .toList();
         List<LocalNode> leaders = coordinators.stream()
-                .filter(node -> HealthReport.tryFetch(node.getHttpUrl())
+                .filter(node -> topology.access()
+                        .tryFetchHealth(node)
                         .filter(HealthReport::leader)
                         .isPresent())
                 .toList();
@@ -83,8 +84,12 @@ public final class LocalCluster {
                 .flatMap(List::stream)
                 .findFirst()
                 .orElseThrow();
-        String sqlUrl = "postgresql://bullpen@" + LocalNode.HOST + ":" + contact.getClientPort() + "/bullpen";
-        return new LocalStatus(topology.resolveKafka(), sqlUrl, contact.getHttpUrl(), List.copyOf(nodes));
+        ClusterAccess access = topology.access();
+        return new LocalStatus(
+                topology.resolveKafka(),
+                access.formatSqlUrl(contact),
+                access.formatHttpUrl(contact),
+                List.copyOf(nodes));
     }
 
     /** Stops all nodes. Only brokers hold data, so only they are given time to shut down. */
@@ -116,9 +121,11 @@ public final class LocalCluster {
         }
         if (running
                 && (previous.basePort() != next.basePort()
+                        || !previous.access().equals(next.access())
                         || !previous.resolveKafka().equals(next.resolveKafka()))) {
             throw new CommandException(
-                    "--base-port and --kafka cannot change while nodes run; run 'bullpen cluster stop' first");
+                    "--base-port, --kafka, --kafka-config, --prefix and --credentials cannot change while nodes run;"
+                            + " run 'bullpen cluster stop' first");
         }
     }
 

@@ -33,8 +33,4 @@ record LocalNode(Role role, int index, int basePort) {
     int getPeerPort() {
         return listPorts().getLast();
     }
-
-    String getHttpUrl() {
-        return "http://" + HOST + ":" + getHttpPort();
-    }
 }

@@ -68,7 +68,10 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
                     case COORDINATOR -> Map.of("sql-port", node.getClientPort(), "http-port", node.getHttpPort());
                     case WORKER -> Map.of("threads", topology.resolveThreadCount());
                 });
+        // The node inherits the environment, which may configure another host.
+        options.put("host", LocalNode.HOST);
         if (node.role() != Role.BROKER) {
+            options.putAll(topology.access().listNodeOptions());
             options.putAll(Map.of("id", node.getId(), "port", node.getPeerPort(), "kafka", topology.resolveKafka()));
         }
         List<String> arguments = new ArrayList<>(List.of(node.role().getCommandName()));

@@ -2,11 +2,13 @@ package io.bullpen.cli.node;
 
 import io.bullpen.broker.Broker;
 import io.bullpen.broker.BrokerSettings;
+import io.bullpen.cli.PropertiesFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,22 +47,30 @@ public final class BrokerCommand implements Callable<Integer> {
             description = "Sync each write to disk, unless three replicas hold it.")
     private boolean sync = true;
 
+    @Option(
+            names = "--broker-config",
+            paramLabel = "FILE",
+            description = "A file of Kafka broker settings, such as secrets.")
+    private @Nullable Path propertiesFile;
+
     @Option(names = "--property", paramLabel = "NAME=VALUE", description = "A Kafka broker setting. May be repeated.")
     private @Nullable Map<String, String> properties;
+
+    @Option(names = "--insecure", description = "Listen beyond loopback without authentication and TLS.")
+    private boolean insecure;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         String host = lifecycle.getHost();
         List<String> voters = Objects.requireNonNullElse(quorum, List.of(id + "@" + host + ":" + controllerPort));
-        BrokerSettings settings = new BrokerSettings(
-                id,
-                dataDirectory,
-                host,
-                port,
-                controllerPort,
-                voters,
-                sync,
-                Objects.requireNonNullElse(properties, Map.of()));
+        Map<String, String> overrides = new TreeMap<>(PropertiesFile.readProperties(propertiesFile));
+        overrides.putAll(Objects.requireNonNullElse(properties, Map.of()));
+        BrokerSettings settings =
+                new BrokerSettings(id, dataDirectory, host, port, controllerPort, voters, sync, overrides);
+        if (!insecure && !settings.isSecured()) {
+            lifecycle.checkLoopback(
+                    "map every listener to SASL_SSL in listener.security.protocol.map, or pass --insecure");
+        }
         lifecycle.prepareProcess(port, controllerPort);
         Broker broker = Broker.start(settings);
         return lifecycle.runUntilSignal("broker %d on %s".formatted(id, settings.getAddress()), broker::close);

@@ -2,11 +2,16 @@ package io.bullpen.cli.node;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.bullpen.catalog.UserEntry;
 import io.bullpen.cli.CommandException;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.pgwire.PgServer;
+import io.bullpen.security.Authenticator;
+import io.bullpen.security.Credentials;
 import io.bullpen.session.SqlEngine;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -14,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,14 +45,21 @@ public final class CoordinatorCommand implements Callable<Integer> {
             throw new CommandException("--sql-port is 0; choose a fixed port, because standbys forward clients to it");
         }
         String host = lifecycle.getHost();
+        Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(sqlPort, httpPort, node.getPort());
-        NodeEnvironment environment = node.openEnvironment(host);
+        node.checkKafkaAccess();
+        NodeEnvironment environment = node.openEnvironment(host, credentials);
         String id = node.resolveId(environment);
         Coordinator coordinator = new Coordinator(id, host + ":" + sqlPort, environment);
-        SqlEngine engine =
-                new SqlEngine(coordinator, environment.log(), environment.namespace(), InstantSource.system());
-        PgServer sqlServer = PgServer.start(new InetSocketAddress(host, sqlPort), engine);
-        startHttpServer(new InetSocketAddress(host, httpPort), coordinator);
+        SqlEngine engine = new SqlEngine(
+                coordinator, environment.log(), environment.namespace(), InstantSource.system(), credentials != null);
+        Authenticator authenticator = credentials == null
+                ? null
+                : new Authenticator(
+                        credentials,
+                        user -> coordinator.getCatalog().findUser(user).map(UserEntry::verifier));
+        PgServer sqlServer = PgServer.start(new InetSocketAddress(host, sqlPort), engine, authenticator);
+        startHttpServer(new InetSocketAddress(host, httpPort), coordinator, credentials);
         coordinator.start();
         return lifecycle.runUntilSignal("coordinator %s with SQL on %s:%d".formatted(id, host, sqlPort), () -> {
             sqlServer.close();
@@ -54,10 +67,19 @@ public final class CoordinatorCommand implements Callable<Integer> {
         });
     }
 
-    private static void startHttpServer(InetSocketAddress address, ClusterControl control) throws IOException {
-        HttpServer server = HttpServer.create(address, 0, HealthReport.PATH, exchange -> sendHealth(exchange, control));
+    private static void startHttpServer(
+            InetSocketAddress address, ClusterControl control, @Nullable Credentials credentials) throws IOException {
+        HttpServer server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
+        server.bind(address, 0);
+        server.createContext(HealthReport.PATH, exchange -> sendHealth(exchange, control));
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
+    }
+
+    private static HttpServer createHttpsServer(Credentials credentials) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(credentials.getTlsContext()));
+        return server;
     }
 
     private static void sendHealth(HttpExchange exchange, ClusterControl control) throws IOException {

@@ -6,6 +6,8 @@ import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.Transport;
 import io.bullpen.exchange.transport.NettyTransport;
 import io.bullpen.exchange.transport.TransportSettings;
+import io.bullpen.kafka.KafkaLogService;
+import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -28,6 +30,12 @@ final class EngineNodeOptions {
     @Option(names = "--port", paramLabel = "PORT", description = "The port for other nodes, or 0 for any free port.")
     private int port;
 
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIRECTORY",
+            description = "The result of 'bullpen credentials'. Enables TLS and passwords; required beyond loopback.")
+    private @Nullable Path credentialsDirectory;
+
     int getPort() {
         return port;
     }
@@ -40,13 +48,30 @@ final class EngineNodeOptions {
         return Objects.requireNonNullElse(id, environment.transport().getAddress());
     }
 
+    /** Returns null for an unsecured node, which must be on loopback. */
+    @Nullable
+    Credentials readCredentials(NodeLifecycle lifecycle) throws IOException {
+        if (credentialsDirectory == null) {
+            lifecycle.checkLoopback("run 'bullpen credentials DIRECTORY' and pass --credentials DIRECTORY");
+            return null;
+        }
+        return Credentials.readDirectory(credentialsDirectory);
+    }
+
+    void checkKafkaAccess() throws IOException, InterruptedException {
+        try (KafkaLogService log = kafka.connectLog(Map.of())) {
+            KafkaAccessCheck.checkAccess(log, kafka.getNamespace());
+        }
+    }
+
     /** Opens resources that last as long as the process. */
-    NodeEnvironment openEnvironment(String host) throws IOException, InterruptedException {
-        Transport transport = new NettyTransport(TransportSettings.of(host, port, host));
+    NodeEnvironment openEnvironment(String host, @Nullable Credentials credentials)
+            throws IOException, InterruptedException {
+        Transport transport = new NettyTransport(TransportSettings.of(host, port, host, credentials));
         return new NodeEnvironment(
                 new ThreadScheduler("control"),
                 transport,
-                kafka.connectLog(Map.of()),
+                kafka.connectRoutingLog(),
                 kafka.getNamespace(),
                 NodeLifecycle::exitOnFailure);
     }

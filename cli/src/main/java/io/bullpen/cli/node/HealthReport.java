@@ -3,6 +3,7 @@ package io.bullpen.cli.node;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
@@ -10,6 +11,8 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a coordinator's {@code /health} response.
@@ -31,9 +34,15 @@ public record HealthReport(boolean leader, List<String> workers) {
     }
 
     /** Returns the report of the coordinator at {@code baseUrl}, unless it does not answer. */
-    public static Optional<HealthReport> tryFetch(String baseUrl) {
+    public static Optional<HealthReport> tryFetch(String baseUrl, @Nullable Credentials credentials) {
         try {
             URLConnection connection = URI.create(baseUrl + PATH).toURL().openConnection(Proxy.NO_PROXY);
+            if (credentials != null && connection instanceof HttpsURLConnection secured) {
+                secured.setSSLSocketFactory(credentials.getTlsContext().getSocketFactory());
+                // That context trusts one certificate, which identifies a node under any host name.
+                secured.setHostnameVerifier((_, _) -> true);
+                secured.setRequestProperty("Connection", "close");
+            }
             connection.setConnectTimeout(TIMEOUT_MILLIS);
             connection.setReadTimeout(TIMEOUT_MILLIS);
             try (InputStream body = connection.getInputStream()) {

@@ -6,8 +6,10 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +37,19 @@ final class NodeLifecycle {
 
     String getHost() {
         return host;
+    }
+
+    /** Fails if other machines could connect. {@code correction} says how to secure the node. */
+    void checkLoopback(String correction) {
+        try {
+            if (!Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
+                throw new CommandException("--host %s is not a loopback address, so it needs authentication and TLS; %s"
+                        .formatted(host, correction));
+            }
+        } catch (UnknownHostException failure) {
+            throw new CommandException(
+                    "--host %s is unknown; use this machine's name or address".formatted(host), failure);
+        }
     }
 
     /** Installs the ways to exit, and fails early if one of {@code ports} cannot be bound. */
@@ -91,10 +106,6 @@ final class NodeLifecycle {
                         "other nodes cannot connect to --host %s; use this machine's name or address".formatted(host));
             }
             socket.bind(new InetSocketAddress(address, port));
-            if (!address.isLoopbackAddress()) {
-                LOGGER.warn(
-                        "{}:{} has no authentication or encryption; expose it only to a trusted network", host, port);
-            }
         } catch (IOException failure) {
             throw new CommandException(
                     "cannot listen on %s:%d (%s); free the port, or choose another, for a local cluster with --base-port"

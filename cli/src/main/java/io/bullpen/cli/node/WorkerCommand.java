@@ -5,6 +5,7 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.environment.ThreadScheduler;
+import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -54,8 +55,9 @@ public final class WorkerCommand implements Callable<Integer> {
         if (threadCount < 1) {
             throw new CommandException("--threads is %d; use at least 1".formatted(threadCount));
         }
+        Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(node.getPort());
-        NodeEnvironment environment = node.openEnvironment(lifecycle.getHost());
+        NodeEnvironment environment = node.openEnvironment(lifecycle.getHost(), credentials);
         List<ThreadScheduler> taskThreads = IntStream.range(0, threadCount)
                 .mapToObj(index -> new ThreadScheduler("task-" + index))
                 .toList();

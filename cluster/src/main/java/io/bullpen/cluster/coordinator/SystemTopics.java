@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Creates the topics in which Bullpen stores its own data. */
-final class SystemTopics {
+public final class SystemTopics {
     private static final Map<String, String> PERMANENT =
             Map.of("cleanup.policy", "delete", "retention.ms", "-1", "retention.bytes", "-1");
 
     private SystemTopics() {}
 
-    static CompletableFuture<Void> createClusterTopics(LogService log, Namespace namespace) {
+    public static CompletableFuture<Void> createClusterTopics(LogService log, Namespace namespace) {
         // Recovery reads the whole position topic, and the broker compacts only closed segments.
         Map<String, String> compacted =
                 Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0.1");

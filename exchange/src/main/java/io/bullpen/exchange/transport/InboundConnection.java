@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +58,7 @@ final class InboundConnection extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof CorruptedFrameException) {
+        if (cause instanceof CorruptedFrameException || cause.getCause() instanceof SSLException) {
             LOGGER.warn("Refusing the connection from {}: {}", context.channel().remoteAddress(), cause.getMessage());
         } else if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {
             LOGGER.error("Closing the connection from {}", context.channel().remoteAddress(), cause);

@@ -3,6 +3,7 @@ package io.bullpen.exchange.transport;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.Transport;
+import io.bullpen.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -16,6 +17,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} with one outgoing TCP connection per peer, which it opens on demand. */
@@ -60,7 +63,9 @@ public final class NettyTransport implements Transport {
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.AUTO_READ, false)
-                .childHandler(createInitializer(() -> new InboundConnection(settings, this::getInboundLink)))
+                .childHandler(createInitializer(
+                        Credentials::createMutualServerEngine,
+                        () -> new InboundConnection(settings, this::getInboundLink)))
                 .bind(settings.bindHost(), settings.port())
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -127,16 +132,23 @@ public final class NettyTransport implements Transport {
 
     private OutboundLink createOutboundLink(String address) {
         EventLoop loop = eventLoops.next();
-        Function<ChannelHandler, Bootstrap> connector = handler ->
-                new Bootstrap().group(loop).channel(NioSocketChannel.class).handler(createInitializer(() -> handler));
+        Function<ChannelHandler, Bootstrap> connector = handler -> new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .handler(createInitializer(Credentials::createClientEngine, () -> handler));
         return new OutboundLink(address, settings, loop, connector, getListener());
     }
 
-    /** Builds the pipeline of every connection, in both directions. Encryption belongs in front of {@code handler}. */
-    private static ChannelInitializer<Channel> createInitializer(Supplier<ChannelHandler> handler) {
+    /** Builds the pipeline of every connection, in both directions. */
+    private ChannelInitializer<Channel> createInitializer(
+            Function<Credentials, SSLEngine> engineFactory, Supplier<ChannelHandler> handler) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                Credentials credentials = settings.credentials();
+                if (credentials != null) {
+                    channel.pipeline().addLast(new SslHandler(engineFactory.apply(credentials)));
+                }
                 channel.pipeline().addLast(handler.get());
             }
         };

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Transport;
+import io.bullpen.security.Credentials;
+import io.bullpen.security.CredentialsGenerator;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +23,11 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -165,8 +172,50 @@ class NettyTransportTest {
                 .hasMessageContaining("cannot listen on " + HOST + ":" + port);
     }
 
+    @Test
+    void exchangesMessagesOnlyBetweenNodesWithTheSameCredentials(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        Credentials credentials = CredentialsGenerator.createDirectory(directory.resolve("own"), List.of());
+        Node receiver = startNode(0, LONG_TIMEOUT, credentials);
+        Node foreign =
+                startNode(0, LONG_TIMEOUT, CredentialsGenerator.createDirectory(directory.resolve("other"), List.of()));
+        for (Node unknown : List.of(foreign, startNode(0, LONG_TIMEOUT))) {
+            unknown.sendText(receiver.getPort(), "refused");
+            receiver.sendText(unknown.getPort(), "withheld");
+            assertThat(unknown.failures.take()).isEqualTo(receiver.transport.getAddress());
+            assertThat(receiver.failures.take()).isEqualTo(unknown.transport.getAddress());
+            assertThat(unknown.messages).isEmpty();
+        }
+
+        String text = "accepted".repeat(200_000);
+        startNode(0, LONG_TIMEOUT, credentials).sendText(receiver.getPort(), text);
+        assertThat(receiver.messages.take().decodeUtf8()).isEqualTo(text);
+    }
+
+    @Test
+    void refusesTlsClientWithoutCertificate(@TempDir Path directory) throws Exception {
+        Node receiver = startNode(0, LONG_TIMEOUT, CredentialsGenerator.createDirectory(directory, List.of()));
+        var client = (JdkSslContext) SslContextBuilder.forClient()
+                .trustManager(directory.resolve("ca.crt").toFile())
+                .build();
+
+        try (Socket socket = client.context().getSocketFactory().createSocket(LOOPBACK, receiver.getPort())) {
+            assertThatThrownBy(() -> {
+                        // An accepted connection would answer any byte with a pong.
+                        socket.getOutputStream().write(0);
+                        var _ = socket.getInputStream().read();
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
     private Node startNode(int port, Duration failureTimeout) {
-        var transport = new NettyTransport(new TransportSettings(HOST, port, HOST, failureTimeout, MAX_QUEUED_BYTES));
+        return startNode(port, failureTimeout, null);
+    }
+
+    private Node startNode(int port, Duration failureTimeout, @Nullable Credentials credentials) {
+        var transport = new NettyTransport(
+                new TransportSettings(HOST, port, HOST, failureTimeout, MAX_QUEUED_BYTES, credentials));
         Node node = new Node(transport, new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
         nodes.add(node);
         transport.start(node);

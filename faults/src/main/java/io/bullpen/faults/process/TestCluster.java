@@ -1,8 +1,12 @@
 package io.bullpen.faults.process;
 
 import io.bullpen.cli.node.HealthReport;
+import io.bullpen.security.Credentials;
+import io.bullpen.security.CredentialsGenerator;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -16,21 +20,27 @@ final class TestCluster implements Closeable {
 
     private final FaultTestOptions options;
     private final Sandbox sandbox;
+    private final Path credentialsDirectory;
+    private final Credentials credentials;
     private final List<TestNode> brokers = new ArrayList<>();
     private final List<CoordinatorNode> coordinators = new ArrayList<>();
     private final List<TestNode> workers = new ArrayList<>();
     private final StringJoiner bootstrapServers = new StringJoiner(",");
     private int nextWorkerNumber = 1;
 
-    private record CoordinatorNode(TestNode node, String sqlAddress, String httpUrl) {
+    private record CoordinatorNode(TestNode node, String sqlAddress, String httpUrl, Credentials credentials) {
         boolean isLeader() {
-            return HealthReport.tryFetch(httpUrl).filter(HealthReport::leader).isPresent();
+            return HealthReport.tryFetch(httpUrl, credentials)
+                    .filter(HealthReport::leader)
+                    .isPresent();
         }
     }
 
     TestCluster(FaultTestOptions options, Sandbox sandbox) throws IOException, InterruptedException {
         this.options = options;
         this.sandbox = sandbox;
+        credentialsDirectory = Files.createTempDirectory(Files.createDirectories(options.directory), "credentials-");
+        credentials = CredentialsGenerator.createDirectory(credentialsDirectory, List.of());
         addBrokers();
         for (int number = 1; number <= COORDINATOR_COUNT; number++) {
             addCoordinator("coordinator-" + number);
@@ -62,7 +72,8 @@ final class TestCluster implements Closeable {
 
     List<String> listSqlUrls() {
         return coordinators.stream()
-                .map(coordinator -> "postgresql://bullpen@%s/bullpen".formatted(coordinator.sqlAddress()))
+                .map(coordinator -> "postgresql://bullpen@%s/bullpen?%s"
+                        .formatted(coordinator.sqlAddress(), credentials.formatUrlParameters()))
                 .toList();
     }
 
@@ -149,6 +160,7 @@ final class TestCluster implements Closeable {
                             "--id=" + (index + 1),
                             "--port=" + port,
                             "--controller-port=" + controllerPorts[index],
+                            "--insecure",
                             "--quorum=" + quorum)));
         }
     }
@@ -159,12 +171,13 @@ final class TestCluster implements Closeable {
         int httpPort = allocatePort();
         TestNode node = createEngineNode(
                 id, host, "512m", List.of("coordinator", "--sql-port=" + sqlPort, "--http-port=" + httpPort));
-        coordinators.add(
-                new CoordinatorNode(node, host.address() + ":" + sqlPort, "http://" + host.address() + ":" + httpPort));
+        coordinators.add(new CoordinatorNode(
+                node, host.address() + ":" + sqlPort, "https://" + host.address() + ":" + httpPort, credentials));
     }
 
     private TestNode createEngineNode(String id, Sandbox.Host host, String heapSize, List<String> roleArguments) {
         List<String> arguments = new ArrayList<>(roleArguments);
+        arguments.add("--credentials=" + credentialsDirectory);
         arguments.addAll(
                 List.of("--id=" + id, "--port=" + allocatePort(), "--kafka=" + bootstrapServers, "--kafka-timeout=5m"));
         return new TestNode(id, host, options.directory, listJavaOptions(heapSize, "error"), arguments);

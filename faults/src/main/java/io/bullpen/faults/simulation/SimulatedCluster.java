@@ -8,6 +8,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.session.change.CatalogEditor;
+import io.bullpen.session.change.SessionUser;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedNetwork;
 import io.bullpen.simulation.SimulatedProcess;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 
 /** Coordinators and workers on one simulator. A node's name is also its address. */
 public final class SimulatedCluster {
+    private static final SessionUser USER = SessionUser.ofTrusted("simulation");
     private final Simulator simulator;
     private final SimulatedLog log;
     private final SimulatedNetwork network;
@@ -126,10 +128,10 @@ public final class SimulatedCluster {
         Statement statement = StatementParser.parseStatement(SqlText.of(sql));
         return editCatalog(editor -> switch (statement) {
             case Statement.CreateTable table -> editor.createTable(table, _ -> {});
-            case Statement.CreateQuery query -> editor.createQuery(query, "simulation", _ -> {});
-            case Statement.ResumeQuery resume -> editor.resumeQuery(resume, _ -> {});
+            case Statement.CreateQuery query -> editor.createQuery(query, USER, _ -> {});
+            case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
             case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);
-            case Statement.Drop drop -> editor.dropQuery(drop, _ -> {});
+            case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});
             case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
             default -> throw new IllegalArgumentException("the simulation cannot execute " + sql);
         });

@@ -64,17 +64,42 @@ public final class CatalogEditor {
     }
 
     public CompletableFuture<Catalog> createQuery(
-            Statement.CreateQuery statement, String owner, Consumer<String> notices) {
-        return enqueueStatement(
-                notices, context -> QueryCreation.createQuery(context, statement, owner, sampler, this::getTail));
+            Statement.CreateQuery statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> {
+            if (statement.orReplace()) {
+                user.checkOwner(context.catalog(), statement.name());
+            }
+            return QueryCreation.createQuery(context, statement, user.name(), sampler, this::getTail);
+        });
     }
 
-    public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> QueryRemoval.dropQuery(context, statement));
+    public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> {
+            user.checkDrop(context.catalog(), statement);
+            return QueryRemoval.dropQuery(context, statement);
+        });
     }
 
-    public CompletableFuture<Catalog> resumeQuery(Statement.ResumeQuery statement, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> QueryResumption.resumeQuery(context, statement, this::getTail));
+    public CompletableFuture<Catalog> resumeQuery(
+            Statement.ResumeQuery statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> {
+            user.checkOwner(context.catalog(), statement.name());
+            return QueryResumption.resumeQuery(context, statement, this::getTail);
+        });
+    }
+
+    public CompletableFuture<Catalog> createUser(
+            Statement.CreateUser statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> new UserChanges(context, user).createUser(statement));
+    }
+
+    public CompletableFuture<Catalog> alterUser(
+            Statement.AlterUser statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> new UserChanges(context, user).alterUser(statement));
+    }
+
+    public CompletableFuture<Catalog> dropUser(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> new UserChanges(context, user).dropUser(statement));
     }
 
     /** Performs the {@code PURGE} of {@code statement}, once its object has left the catalog. */

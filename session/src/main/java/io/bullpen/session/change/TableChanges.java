@@ -7,6 +7,7 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -41,11 +42,13 @@ final class TableChanges {
         checkNameIsFree(context.catalog(), name);
         return switch (statement.table()) {
             case ReferenceTable table -> context.recordChanges(List.of(new ReferenceEntry(table, List.of())));
-            case StreamTable table ->
-                context.log()
+            case StreamTable declared -> {
+                StreamTable table = bindCluster(declared);
+                yield context.log()
                         .describeTopic(table.topic())
-                        .thenCompose(
-                                topic -> createStream(table, topic.orElseThrow(() -> createMissingTopicError(table))));
+                        .thenCompose(topic ->
+                                createStream(table, topic.orElseThrow(() -> createMissingTopicError(declared))));
+            }
         };
     }
 
@@ -129,21 +132,19 @@ final class TableChanges {
                         .formatted(table.topic(), table.topic()));
     }
 
+    private static StreamTable bindCluster(StreamTable table) {
+        RemoteTopic remote = new RemoteTopic(table.topic(), table.listClientProperties());
+        return remote.clientProperties().isEmpty()
+                ? table
+                : table.withSource(remote.formatAddress(), table.partitioning());
+    }
+
     private static StreamTable bindPartitionCount(StreamTable table, int partitionCount) {
         SourcePartitioning declared = table.partitioning();
         if (declared == null) {
             return table;
         }
-        return new StreamTable(
-                table.name(),
-                table.columns(),
-                table.timeColumnIndex(),
-                table.latenessNanos(),
-                table.topic(),
-                table.format(),
-                table.maxFutureSkewNanos(),
-                table.timestampUnitNanos(),
-                new SourcePartitioning(declared.columnIndex(), declared.partitioner(), partitionCount),
-                table.options());
+        return table.withSource(
+                table.topic(), new SourcePartitioning(declared.columnIndex(), declared.partitioner(), partitionCount));
     }
 }

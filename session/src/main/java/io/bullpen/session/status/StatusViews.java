@@ -3,6 +3,7 @@ package io.bullpen.session.status;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.UserEntry;
 import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.cluster.coordinator.ClusterStatus.WorkerStatus;
 import io.bullpen.dataflow.task.TaskMetric;
@@ -12,6 +13,7 @@ import io.bullpen.dataflow.task.TaskStatus.PartitionStatus;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.planner.Planner;
+import io.bullpen.security.Credentials;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The lists of {@code SHOW}, computed from one snapshot of the cluster. */
 public record StatusViews(Catalog catalog, ClusterStatus status) {
@@ -32,9 +35,19 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
             case "queries" -> Optional.of(listQueries());
             case "workers" -> Optional.of(listWorkers());
             case "watermarks" -> Optional.of(listWatermarks());
+            case "users" -> Optional.of(listUsers());
             case "tasks" -> Optional.of(listTasks());
             default -> Optional.empty();
         };
+    }
+
+    private ResultTable listUsers() {
+        UserEntry builtIn = new UserEntry(Credentials.ADMINISTRATOR, "", true);
+        return new ResultTableBuilder<>(Stream.concat(Stream.of(builtIn), catalog.users().values().stream())
+                        .toList())
+                .addText("name", UserEntry::name)
+                .addText("role", user -> user.administrator() ? "administrator" : "analyst")
+                .build();
     }
 
     public ResultTable listTables() {

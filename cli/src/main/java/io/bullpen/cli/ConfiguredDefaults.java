@@ -1,0 +1,105 @@
+package io.bullpen.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * Supplies the options that the command line omits, from the environment or else from a properties file. For {@code
+ * worker --port}, the first of {@code BULLPEN_WORKER_PORT}, {@code BULLPEN_PORT}, {@code worker.port} and {@code port}
+ * applies.
+ */
+final class ConfiguredDefaults implements IDefaultValueProvider {
+    private static final String FILE_OPTION = "--config";
+
+    private final Map<String, String> environment;
+
+    @Option(
+            names = FILE_OPTION,
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description =
+                    "A file of option=value lines. BULLPEN_<OPTION> variables override it, and flags override both.")
+    private @Nullable Path file;
+
+    private @Nullable Map<String, String> fileSettings;
+
+    ConfiguredDefaults(Map<String, String> environment) {
+        this.environment = environment;
+    }
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+        List<String> keys = listKeys(argument);
+        return keys.stream()
+                .flatMap(key -> findVariable(key).stream())
+                .findFirst()
+                .or(() -> keys.stream()
+                        .flatMap(key -> Stream.ofNullable(
+                                getFileSettings(argument.command()).get(key)))
+                        .findFirst())
+                .orElse(null);
+    }
+
+    private Optional<String> findVariable(String key) {
+        return Optional.ofNullable(
+                environment.get("BULLPEN_" + key.toUpperCase(Locale.ROOT).replaceAll("[.-]", "_")));
+    }
+
+    private Map<String, String> getFileSettings(CommandSpec command) {
+        Path path = file != null ? file : findVariable("config").map(Path::of).orElse(null);
+        if (fileSettings == null && path != null) {
+            fileSettings = readSettings(path, command);
+        }
+        return Objects.requireNonNullElse(fileSettings, Map.of());
+    }
+
+    private static Map<String, String> readSettings(Path path, CommandSpec command) {
+        try {
+            Map<String, String> settings = PropertiesFile.readProperties(path);
+            Set<String> unknownKeys = new TreeSet<>(settings.keySet());
+            streamAllKeys(command.root()).forEach(unknownKeys::remove);
+            if (!unknownKeys.isEmpty()) {
+                throw new ParameterException(
+                        command.commandLine(),
+                        "%s has the unknown settings %s; use options that take a value, such as kafka or worker.threads"
+                                .formatted(path, unknownKeys));
+            }
+            return settings;
+        } catch (IOException failure) {
+            throw new ParameterException(command.commandLine(), "cannot read the configuration file " + path, failure);
+        }
+    }
+
+    private static Stream<String> streamAllKeys(CommandSpec command) {
+        return Stream.concat(
+                command.options().stream().flatMap(option -> listKeys(option).stream()),
+                command.subcommands().values().stream().flatMap(child -> streamAllKeys(child.getCommandSpec())));
+    }
+
+    /** A switch has no keys, because picocli would make it invert a configured default. */
+    private static List<String> listKeys(ArgSpec argument) {
+        if (!(argument instanceof OptionSpec option)
+                || option.arity().max() == 0
+                || option.longestName().equals(FILE_OPTION)) {
+            return List.of();
+        }
+        String name = option.longestName().replaceFirst("^-+", "");
+        return List.of((option.command().qualifiedName(".") + "." + name).replaceFirst("^bullpen\\.", ""), name);
+    }
+}

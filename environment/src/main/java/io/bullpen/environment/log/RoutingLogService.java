@@ -1,0 +1,142 @@
+package io.bullpen.environment.log;
+
+import io.bullpen.environment.Scope;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Reads each {@link RemoteTopic} from its own cluster. Everything else, and every write, goes to the home cluster. */
+public final class RoutingLogService implements LogService {
+    private final LogService home;
+    private final Function<RemoteTopic, CompletableFuture<LogService>> connector;
+    private final Map<String, CompletableFuture<LogService>> remotesByAddress = new ConcurrentHashMap<>();
+
+    /** Takes ownership of {@code home} and of the services that {@code connector} returns. */
+    public RoutingLogService(LogService home, Function<RemoteTopic, CompletableFuture<LogService>> connector) {
+        this.home = home;
+        this.connector = connector;
+    }
+
+    @Override
+    public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
+        return routeCall(topic, LogService::describeTopic);
+    }
+
+    @Override
+    public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
+        return routeCall(topic, LogService::listOffsets);
+    }
+
+    /** Returns a reader. A fetch that reads a remote topic must read no other topic. */
+    @Override
+    public LogReader openReader() {
+        return new RoutingReader();
+    }
+
+    @Override
+    public CompletableFuture<Void> createTopic(String topic, int partitionCount, Map<String, String> configuration) {
+        return home.createTopic(topic, partitionCount, configuration);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTopic(String topic) {
+        return home.deleteTopic(topic);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteRecords(LogPartition partition, long offset) {
+        return home.deleteRecords(partition, offset);
+    }
+
+    @Override
+    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
+        return home.fenceWriters(transactionalIds);
+    }
+
+    @Override
+    public CompletableFuture<LogWriter> openWriter(String transactionalId) {
+        return home.openWriter(transactionalId);
+    }
+
+    @Override
+    public void close() {
+        remotesByAddress.forEach(this::closeRemote);
+        home.close();
+    }
+
+    private <T> CompletableFuture<T> routeCall(
+            String topic, BiFunction<LogService, String, CompletableFuture<T>> call) {
+        if (!RemoteTopic.isAddress(topic)) {
+            return call.apply(home, topic);
+        }
+        CompletableFuture<LogService> remote =
+                remotesByAddress.computeIfAbsent(topic, address -> connector.apply(RemoteTopic.parseAddress(address)));
+        return remote.thenCompose(log -> call.apply(log, RemoteTopic.extractName(topic)))
+                .whenComplete((_, failure) -> {
+                    // The next call connects again, and so reads a corrected or rotated secret.
+                    if (failure != null && (remote.isCompletedExceptionally() || isRefusal(failure))) {
+                        closeRemote(topic, remote);
+                    }
+                });
+    }
+
+    private void closeRemote(String address, CompletableFuture<LogService> remote) {
+        if (remotesByAddress.remove(address, remote)) {
+            var _ = remote.thenAccept(LogService::close);
+        }
+    }
+
+    private static boolean isRefusal(Throwable failure) {
+        return Scope.unwrapFailure(failure) instanceof LogException error
+                && error.getReason() == LogException.Reason.REFUSED;
+    }
+
+    private final class RoutingReader implements LogReader {
+        private final Map<LogService, LogReader> readers = new LinkedHashMap<>();
+        private boolean closed;
+
+        @Override
+        public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
+            String topic =
+                    requests.isEmpty() ? "" : requests.getFirst().partition().topic();
+            return RemoteTopic.isAddress(topic)
+                    ? routeCall(
+                            topic, (log, name) -> fetchFrom(log, replaceTopic(requests, topic, name), maxWaitMillis))
+                    : fetchFrom(home, requests, maxWaitMillis);
+        }
+
+        @Override
+        public synchronized void close() {
+            closed = true;
+            readers.values().forEach(LogReader::close);
+        }
+
+        private synchronized CompletableFuture<List<FetchedRecords>> fetchFrom(
+                LogService log, List<PartitionFetch> requests, int maxWaitMillis) {
+            return closed
+                    ? CompletableFuture.failedFuture(
+                            new LogException(LogException.Reason.UNAVAILABLE, "the reader is closed", null))
+                    : readers.computeIfAbsent(log, LogService::openReader).fetch(requests, maxWaitMillis);
+        }
+
+        private static List<PartitionFetch> replaceTopic(List<PartitionFetch> requests, String address, String name) {
+            if (!requests.stream()
+                    .allMatch(request -> request.partition().topic().equals(address))) {
+                throw new IllegalArgumentException(
+                        "a fetch of remote topic \"%s\" includes other topics".formatted(name));
+            }
+            return requests.stream()
+                    .map(request -> new PartitionFetch(
+                            new LogPartition(name, request.partition().index()),
+                            request.topicId(),
+                            request.offset(),
+                            request.maxBytes()))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.bullpen.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.UserEntry;
+import io.bullpen.security.Authenticator;
+import io.bullpen.security.Credentials;
+import io.bullpen.security.CredentialsGenerator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SecuredClientTest {
+    private final Credentials credentials;
+
+    @AutoClose
+    private final TestCoordinator leader;
+
+    @AutoClose
+    private final Connection administrator;
+
+    SecuredClientTest(@TempDir Path directory) throws IOException, SQLException {
+        credentials = CredentialsGenerator.createDirectory(directory, List.of());
+        Files.writeString(directory.resolve("admin.pgpass"), "*:*:*:bullpen:first\n");
+        leader = new TestCoordinator(credentials);
+        administrator = connect(leader, "bullpen", "first");
+        execute(administrator, "CREATE USER ann PASSWORD 'sésame'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ann, wrong", "bullpen, sésame", "nobody, first"})
+    void refusesWrongPasswordAndUnknownUserAlike(String user, String password) {
+        assertRefused("28P01", () -> connect(leader, user, password));
+    }
+
+    @Test
+    void refusesPlainText() {
+        assertRefused("28000", () -> leader.connect("sslmode=disable"));
+    }
+
+    @Test
+    void forwardsFromStandbyWithTls() throws Exception {
+        try (TestCoordinator standby = new TestCoordinator(credentials)) {
+            standby.followLeader(leader);
+            assertRefused("28P01", () -> connect(standby, "ann", "wrong"));
+            try (Connection connection = connect(standby, "ann", "sésame");
+                    var statement = connection.createStatement()) {
+                execute(connection, "SHOW TABLES -- " + "x".repeat(100_000));
+                statement.setQueryTimeout(1);
+                assertRefused("57014", () -> statement.execute(TestCoordinator.SELECT_BLOCKED));
+            }
+        }
+    }
+
+    @Test
+    void authenticatesPsqlWithThePasswordFile() throws Exception {
+        String url = "postgresql://bullpen@localhost:%d/bullpen?%s&sslmode=verify-full"
+                .formatted(leader.getPort(), credentials.formatUrlParameters());
+        Process psql = new ProcessBuilder("psql", "-XAtw", "-c", "SHOW USERS", url)
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(psql.getInputStream()).hasContent("bullpen|administrator\nann|analyst\n");
+    }
+
+    @Test
+    void reservesTablesAndUsersForAdministrators() throws SQLException {
+        execute(administrator, "CREATE TABLE limits (id INT PRIMARY KEY, amount INT)");
+        try (Connection analyst = connect(leader, "ann", "sésame")) {
+            for (String sql : List.of(
+                    "CREATE TABLE other (id INT PRIMARY KEY)",
+                    "DROP TABLE limits",
+                    "INSERT INTO limits VALUES (1, 2)",
+                    "UPDATE limits SET amount = 3",
+                    "DELETE FROM limits",
+                    "TRUNCATE limits",
+                    "COPY limits FROM STDIN",
+                    "ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2026-01-01 00:00:00'",
+                    "DROP QUERY earlier PURGE",
+                    "CREATE USER bob PASSWORD 'second'",
+                    "ALTER USER bob PASSWORD 'second'",
+                    "ALTER USER ann SUPERUSER",
+                    "DROP USER ann")) {
+                assertRefused("42501", () -> execute(analyst, sql));
+            }
+        }
+    }
+
+    @Test
+    void appliesUserChangesToOpenSessions() throws SQLException {
+        try (Connection analyst = connect(leader, "ann", "sésame")) {
+            execute(analyst, "ALTER USER ann PASSWORD 'changed'");
+            assertRefused("28P01", () -> connect(leader, "ann", "sésame"));
+            connect(leader, "ann", "changed").close();
+
+            execute(administrator, "ALTER USER ann SUPERUSER");
+            execute(analyst, "CREATE USER bob PASSWORD 'second'");
+            assertRefused("22023", () -> execute(analyst, "DROP USER bullpen"));
+
+            execute(administrator, "DROP USER ann");
+            assertRefused("28000", () -> execute(analyst, "SHOW TABLES"));
+        }
+    }
+
+    @Test
+    void checksPlainPasswordsForHttp() throws IOException {
+        var authenticator = new Authenticator(
+                credentials, user -> leader.getCatalog().findUser(user).map(UserEntry::verifier));
+
+        assertThat(authenticator.checkPassword("ann", "sésame")).isTrue();
+        assertThat(authenticator.checkPassword("bullpen", "first")).isTrue();
+        assertThat(List.of("", "first", "\0", "\u00ad"))
+                .noneMatch(password -> authenticator.checkPassword("ann", password));
+        assertThat(authenticator.checkPassword("nobody", "first")).isFalse();
+    }
+
+    private Connection connect(TestCoordinator coordinator, String user, String password) throws SQLException {
+        return coordinator.connect("%s&sslmode=verify-full&user=%s&password=%s"
+                .formatted(credentials.formatUrlParameters(), user, password));
+    }
+
+    private static void execute(Connection connection, String sql) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private static void assertRefused(String expectedState, ThrowingCallable action) {
+        assertThatThrownBy(action)
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState())
+                                .as(error.toString())
+                                .isEqualTo(expectedState));
+    }
+}

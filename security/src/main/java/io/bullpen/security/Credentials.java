@@ -1,0 +1,144 @@
+package io.bullpen.security;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Pattern;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
+
+/**
+ * The contents of a credentials directory, which is the same on every host of a cluster. All nodes have one
+ * key pair, and trust only that one. Host names are therefore irrelevant between nodes, and another certificate from
+ * the same authority does not make its holder a node.
+ */
+public final class Credentials {
+    /** The built-in administrator, whose password is in the directory and not in the catalog. */
+    public static final String ADMINISTRATOR = "bullpen";
+
+    static final String AUTHORITY_FILE = "ca.crt";
+    static final String CERTIFICATE_FILE = "node.crt";
+    static final String KEY_FILE = "node.key";
+    static final String PASSWORD_FILE = "admin.pgpass";
+
+    /** What precedes the password, in the format of libpq's password file. */
+    static final String PASSWORD_PREFIX = "*:*:*:" + ADMINISTRATOR + ":";
+
+    private final Path directory;
+    private final SSLContext tlsContext;
+
+    private Credentials(Path directory, SSLContext tlsContext) {
+        this.directory = directory.toAbsolutePath().normalize();
+        this.tlsContext = tlsContext;
+    }
+
+    public static Credentials readDirectory(Path directory) throws IOException {
+        try {
+            return new Credentials(directory, createTlsContext(directory));
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "the credentials in %s are invalid (%s); expected a PEM chain in %s and its PKCS #8 key in %s"
+                            .formatted(directory, e.getMessage(), CERTIFICATE_FILE, KEY_FILE),
+                    e);
+        }
+    }
+
+    /** Returns a context that presents the nodes' certificate and trusts no other. */
+    public SSLContext getTlsContext() {
+        return tlsContext;
+    }
+
+    /** Returns an engine that connects to a node. */
+    public SSLEngine createClientEngine() {
+        SSLEngine engine = tlsContext.createSSLEngine();
+        engine.setUseClientMode(true);
+        return engine;
+    }
+
+    /** Returns an engine that accepts any client, which must then prove a password. */
+    public SSLEngine createServerEngine() {
+        SSLEngine engine = tlsContext.createSSLEngine();
+        engine.setUseClientMode(false);
+        return engine;
+    }
+
+    /** Returns an engine that accepts only nodes. */
+    public SSLEngine createMutualServerEngine() {
+        SSLEngine engine = createServerEngine();
+        engine.setNeedClientAuth(true);
+        return engine;
+    }
+
+    /** Returns the query string with which a libpq URL connects as the administrator. It contains no secret. */
+    public String formatUrlParameters() {
+        return "sslmode=verify-ca&sslrootcert=%s&passfile=%s"
+                .formatted(encodePath(AUTHORITY_FILE), encodePath(PASSWORD_FILE));
+    }
+
+    String readAdministratorPassword() throws IOException {
+        Path file = directory.resolve(PASSWORD_FILE);
+        String line = Files.readString(file).strip();
+        if (!line.matches(Pattern.quote(PASSWORD_PREFIX) + "[^\\s:\\\\]+")) {
+            throw new IllegalArgumentException(
+                    "%s is invalid; expected the line %sPASSWORD, without spaces, colons or backslashes in the password"
+                            .formatted(file, PASSWORD_PREFIX));
+        }
+        return line.substring(PASSWORD_PREFIX.length());
+    }
+
+    private String encodePath(String fileName) {
+        return URLEncoder.encode(directory.resolve(fileName).toString(), StandardCharsets.UTF_8)
+                .replace("+", "%20")
+                .replace("%2F", "/");
+    }
+
+    private static SSLContext createTlsContext(Path directory) throws IOException, GeneralSecurityException {
+        Certificate[] chain = readChain(directory.resolve(CERTIFICATE_FILE));
+        char[] noPassword = {};
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        store.setKeyEntry(
+                "node",
+                readKey(directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm()),
+                noPassword,
+                chain);
+
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(store, noPassword);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(
+                keys.getKeyManagers(), new TrustManager[] {new PinnedKeyTrustManager(chain[0].getPublicKey())}, null);
+        return context;
+    }
+
+    private static Certificate[] readChain(Path file) throws IOException, CertificateException {
+        try (InputStream input = Files.newInputStream(file)) {
+            Certificate[] chain = CertificateFactory.getInstance("X.509")
+                    .generateCertificates(input)
+                    .toArray(Certificate[]::new);
+            if (chain.length == 0) {
+                throw new CertificateException("there is no certificate");
+            }
+            return chain;
+        }
+    }
+
+    private static PrivateKey readKey(Path file, String algorithm) throws IOException, GeneralSecurityException {
+        byte[] encoded = Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----[A-Z ]+-----", ""));
+        return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
+    }
+}

@@ -1,0 +1,104 @@
+package io.bullpen.security;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+
+/** What a server stores to check a SCRAM-SHA-256 password (RFC 7677). It is not sufficient to log in. */
+public final class ScramVerifier {
+    private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+    private static final int ITERATION_COUNT = 4_096;
+    private static final int SALT_BYTES = 16;
+    private static final int KEY_BYTES = 32;
+
+    private final int iterationCount;
+    private final byte[] salt;
+    private final byte[] storedKey;
+    private final byte[] serverKey;
+
+    private ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+        this.iterationCount = iterationCount;
+        this.salt = salt;
+        this.storedKey = storedKey;
+        this.serverKey = serverKey;
+    }
+
+    /** Returns a verifier with a new salt. */
+    public static ScramVerifier fromPassword(String password) {
+        try {
+            return deriveKeys(password, Secrets.generateBytes(SALT_BYTES), ITERATION_COUNT);
+        } catch (IllegalArgumentException _) {
+            throw new QueryException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the password is empty after Unicode normalization; choose another");
+        }
+    }
+
+    static ScramVerifier parseText(String text) {
+        String[] fields = text.split("[$:]", -1);
+        Base64.Decoder decoder = Base64.getDecoder();
+        return new ScramVerifier(
+                Integer.parseInt(fields[1]),
+                decoder.decode(fields[2]),
+                decoder.decode(fields[3]),
+                decoder.decode(fields[4]));
+    }
+
+    /** Returns the format of RFC 5803. */
+    public String formatText() {
+        return "%s$%d:%s$%s:%s"
+                .formatted(
+                        MECHANISM.getName(),
+                        iterationCount,
+                        encodeBase64(salt),
+                        encodeBase64(storedKey),
+                        encodeBase64(serverKey));
+    }
+
+    /** Returns a verifier that no password matches. Like that of a real user, its salt is the same in each attempt. */
+    ScramVerifier deriveMock(String user) {
+        byte[] mockSalt =
+                Arrays.copyOf(ScramFunctions.serverSignature(MECHANISM, serverKey, "salt " + user), SALT_BYTES);
+        return new ScramVerifier(
+                iterationCount, mockSalt, Secrets.generateBytes(KEY_BYTES), Secrets.generateBytes(KEY_BYTES));
+    }
+
+    boolean matchesPassword(String password) {
+        try {
+            return MessageDigest.isEqual(storedKey, deriveKeys(password, salt, iterationCount).storedKey);
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    boolean matchesProof(byte[] proof, String transcript) {
+        return proof.length == KEY_BYTES && ScramFunctions.verifyClientProof(MECHANISM, proof, storedKey, transcript);
+    }
+
+    String formatChallenge(String nonce) {
+        return "r=" + nonce + ",s=" + encodeBase64(salt) + ",i=" + iterationCount;
+    }
+
+    String formatSignature(String transcript) {
+        return "v=" + encodeBase64(ScramFunctions.serverSignature(MECHANISM, serverKey, transcript));
+    }
+
+    private static ScramVerifier deriveKeys(String password, byte[] salt, int iterationCount) {
+        byte[] saltedPassword = ScramFunctions.saltedPassword(
+                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterationCount);
+        return new ScramVerifier(
+                iterationCount,
+                salt,
+                ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
+                ScramFunctions.serverKey(MECHANISM, saltedPassword));
+    }
+
+    private static String encodeBase64(byte[] bytes) {
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+}

@@ -1,0 +1,89 @@
+package io.bullpen.session.change;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.UserEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.security.Credentials;
+import io.bullpen.security.ScramVerifier;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.sql.Statement;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code CREATE USER}, {@code ALTER USER} and {@code DROP USER}, as executed by {@code actor}. */
+record UserChanges(ChangeContext context, SessionUser actor) {
+    CompletableFuture<Catalog> createUser(Statement.CreateUser statement) {
+        actor.checkAdministrator(context.catalog(), "create users");
+        if (findUser(statement.name()).isPresent()) {
+            throw new QueryException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "user \"%s\" already exists; use ALTER USER, or choose another name".formatted(statement.name()));
+        }
+        return recordUser(
+                new UserEntry(statement.name(), createVerifier(statement.password()), statement.administrator()));
+    }
+
+    CompletableFuture<Catalog> alterUser(Statement.AlterUser statement) {
+        if (!statement.name().equals(actor.name()) || statement.administrator() != null) {
+            actor.checkAdministrator(context.catalog(), "change a role, or the password of another user");
+        }
+        UserEntry user = requireUser(statement.name());
+        String password = statement.password();
+        return recordUser(new UserEntry(
+                user.name(),
+                password == null ? user.verifier() : createVerifier(password),
+                Objects.requireNonNullElse(statement.administrator(), user.administrator())));
+    }
+
+    CompletableFuture<Catalog> dropUser(Statement.Drop statement) {
+        actor.checkAdministrator(context.catalog(), "drop users");
+        if (statement.ifExists() && findUser(statement.name()).isEmpty()) {
+            return context.skipDrop(statement);
+        }
+        checkOwnsNoQuery(requireUser(statement.name()));
+        return context.recordChanges(List.of(new CatalogChange.RemoveUser(statement.name())));
+    }
+
+    /** A later user with the same name would otherwise inherit the queries. */
+    private void checkOwnsNoQuery(UserEntry user) {
+        for (QueryEntry entry : CatalogLookup.listCurrentQueries(context.catalog())) {
+            if (entry.owner().equals(user.name())) {
+                throw new QueryException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "user \"%s\" owns query \"%s\"; drop the user's queries first, or change the password instead"
+                                .formatted(user.name(), entry.query().name()));
+            }
+        }
+    }
+
+    private CompletableFuture<Catalog> recordUser(UserEntry user) {
+        if (!actor.authenticated()) {
+            context.notices().accept("passwords and roles apply only once the nodes run with --credentials");
+        }
+        return context.recordChanges(List.of(user));
+    }
+
+    private UserEntry requireUser(String name) {
+        return findUser(name)
+                .orElseThrow(() -> new QueryException(
+                        SqlState.UNDEFINED_OBJECT, "user \"%s\" does not exist; see SHOW USERS".formatted(name)));
+    }
+
+    private Optional<UserEntry> findUser(String name) {
+        if (name.equals(Credentials.ADMINISTRATOR)) {
+            throw new QueryException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "user \"%s\" is built in; its password is set in the credentials directory".formatted(name));
+        }
+        return context.catalog().findUser(name);
+    }
+
+    private static String createVerifier(String password) {
+        return ScramVerifier.fromPassword(password).formatText();
+    }
+}
