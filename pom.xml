@@ -26,6 +26,7 @@
     <module>cluster</module>
     <module>session</module>
     <module>pgwire</module>
+    <module>console</module>
     <module>fixtures</module>
     <module>reference</module>
     <module>generator</module>
@@ -153,6 +154,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-pgwire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-console</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
       <artifactId>bullpen-benchmark</artifactId>
     </dependency>
     <dependency>

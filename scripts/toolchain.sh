@@ -73,6 +73,16 @@ require_command() {
     fi
 }
 
+# As require_command, for a program that conda-forge lacks. It installs the Debian package $1 only when run as root.
+require_system_command() {
+    command -v "$1" >/dev/null && return
+    if ((EUID != 0)) || ! command -v apt-get >/dev/null; then
+        exit_with_error "install $1, for example with: sudo apt-get install $1"
+    fi
+    apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive apt-get install --yes -qq --no-install-recommends "$1"
+}
+
 # Replaces this process by the command-line interface whose jars are in the directory $1.
 run_bullpen() {
     local library_directory=$1

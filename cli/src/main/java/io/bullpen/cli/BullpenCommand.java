@@ -40,6 +40,7 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             BenchCommand.class,
             VerifyCommand.class,
+            AuditCommand.class,
             ReferenceCommand.class,
             CredentialsCommand.class,
             CoordinatorCommand.class,

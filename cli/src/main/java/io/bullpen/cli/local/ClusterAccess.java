@@ -1,7 +1,7 @@
 package io.bullpen.cli.local;
 
 import io.bullpen.catalog.Namespace;
-import io.bullpen.cli.node.HealthReport;
+import io.bullpen.console.HealthReport;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package io.bullpen.cli.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.cli.CommandException;
-import io.bullpen.cli.node.HealthReport;
+import io.bullpen.console.HealthReport;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

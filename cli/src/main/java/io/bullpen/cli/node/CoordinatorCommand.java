@@ -1,25 +1,19 @@
 package io.bullpen.cli.node;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.cli.CommandException;
-import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.console.ConsoleBackend;
+import io.bullpen.console.ConsoleServer;
 import io.bullpen.pgwire.PgServer;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.SqlEngine;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,35 +53,16 @@ public final class CoordinatorCommand implements Callable<Integer> {
                         credentials,
                         user -> coordinator.getCatalog().findUser(user).map(UserEntry::verifier));
         PgServer sqlServer = PgServer.start(new InetSocketAddress(host, sqlPort), engine, authenticator);
-        startHttpServer(new InetSocketAddress(host, httpPort), coordinator, credentials);
+        ConsoleServer console = new ConsoleServer(
+                new InetSocketAddress(host, httpPort),
+                new ConsoleBackend(
+                        coordinator, engine, environment.log(), environment.namespace(), InstantSource.system()),
+                authenticator);
         coordinator.start();
         return lifecycle.runUntilSignal("coordinator %s with SQL on %s:%d".formatted(id, host, sqlPort), () -> {
             sqlServer.close();
             coordinator.close();
+            console.close();
         });
-    }
-
-    private static void startHttpServer(
-            InetSocketAddress address, ClusterControl control, @Nullable Credentials credentials) throws IOException {
-        HttpServer server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
-        server.bind(address, 0);
-        server.createContext(HealthReport.PATH, exchange -> sendHealth(exchange, control));
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.start();
-    }
-
-    private static HttpServer createHttpsServer(Credentials credentials) throws IOException {
-        HttpsServer server = HttpsServer.create();
-        server.setHttpsConfigurator(new HttpsConfigurator(credentials.getTlsContext()));
-        return server;
-    }
-
-    private static void sendHealth(HttpExchange exchange, ClusterControl control) throws IOException {
-        try (exchange) {
-            byte[] body = HealthReport.of(control).encodeJson();
-            exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
-            exchange.getResponseBody().write(body);
-        }
     }
 }

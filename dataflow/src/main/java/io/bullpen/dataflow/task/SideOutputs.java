@@ -21,15 +21,6 @@ final class SideOutputs {
     private final StreamEntry stream;
     private final TransactionalSink sink;
 
-    private record SideRecord(
-            int partition,
-            long offset,
-            String reason,
-            String detail,
-            @Nullable String watermark,
-            byte @Nullable [] key,
-            byte @Nullable [] value) {}
-
     SideOutputs(TaskContext context, StreamEntry stream, TransactionalSink sink) {
         this.context = context;
         this.stream = stream;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.FetchedRecords;
@@ -22,6 +23,7 @@ final class SourcePartition {
     private long nextOffset;
     private long endOffset;
     private long watermarkNanos;
+    private RecordCounts counts;
     private long reportedWatermarkNanos;
     private long advancedMillis;
 
@@ -32,6 +34,7 @@ final class SourcePartition {
         nextOffset = start.offset();
         endOffset = start.offset();
         watermarkNanos = start.watermarkNanos();
+        counts = start.counts();
         reportedWatermarkNanos = watermarkNanos;
         advancedMillis = nowMillis;
     }
@@ -44,9 +47,13 @@ final class SourcePartition {
         return watermarkNanos;
     }
 
-    /** Returns the next offset to read, with the watermark before it. */
+    /** Returns the next offset to read, with the watermark and the counts before it. */
     SourcePoint getPoint() {
-        return new SourcePoint(index, nextOffset, watermarkNanos);
+        return new SourcePoint(index, nextOffset, watermarkNanos, counts);
+    }
+
+    void addCounts(RecordCounts fetchedCounts) {
+        counts = counts.plus(fetchedCounts);
     }
 
     void raiseWatermark(long newWatermarkNanos) {

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
@@ -180,6 +181,8 @@ final class SourceReader {
         long latenessNanos = stream.table().latenessNanos();
         long maxTimeNanos = Long.MIN_VALUE;
         long acceptedCount = 0;
+        long lateCount = 0;
+        long rejectedCount = 0;
         RecordCursor record = fetched.records();
         while (record.advance()) {
             partition.applyAdvances(record.getOffset());
@@ -191,8 +194,10 @@ final class SourceReader {
                 partition.raiseWatermark(Math.min(timeNanos, classifier.getTimeCapNanos() - latenessNanos));
             } else if (kind != RecordClassifier.Kind.ROW) {
                 sideOutputs.addRejected(partition, record, kind, classifier.getDetail());
+                rejectedCount++;
             } else if (timeNanos < partition.getWatermarkNanos()) {
                 sideOutputs.addLate(partition, record, timeNanos);
+                lateCount++;
             } else {
                 long cappedNanos = Math.min(timeNanos, classifier.getTimeCapNanos());
                 partition.raiseWatermark(Math.max(cappedNanos, Long.MIN_VALUE + latenessNanos) - latenessNanos);
@@ -205,6 +210,7 @@ final class SourceReader {
                 acceptedCount++;
             }
         }
+        partition.addCounts(new RecordCounts(acceptedCount, lateCount, rejectedCount));
         partition.finishFetch(start, maxTimeNanos, fetched);
         context.addToMetric(TaskMetric.ACCEPTED_RECORDS, acceptedCount);
     }

@@ -1,6 +1,6 @@
 package io.bullpen.dataflow.task;
 
-/** The counters and gauges of a task. */
+/** The counters and gauges of a task. The counters are declared first. */
 public enum TaskMetric {
     ACCEPTED_RECORDS,
     LATE_RECORDS,
@@ -29,5 +29,9 @@ public enum TaskMetric {
     /** Gauge: output that waits for a commit. */
     UNCOMMITTED_BYTES,
     /** Gauge: operator state. */
-    STATE_BYTES
+    STATE_BYTES;
+
+    public boolean isGauge() {
+        return compareTo(LAST_COMMIT_MILLIS) >= 0;
+    }
 }

@@ -1,6 +1,6 @@
 package io.bullpen.faults.process;
 
-import io.bullpen.cli.node.HealthReport;
+import io.bullpen.console.HealthReport;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
 import java.io.Closeable;

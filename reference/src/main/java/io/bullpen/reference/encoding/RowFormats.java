@@ -1,11 +1,14 @@
 package io.bullpen.reference.encoding;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.Column;
+import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.execution.KeyedNode;
+import io.bullpen.reference.expression.TimeValues;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes source records and encodes result records. */
 public final class RowFormats {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
     private RowFormats() {}
 
     /**
@@ -51,6 +56,26 @@ public final class RowFormats {
             return formatJson(AvroRows.decodeRow(bytes, columns), columns) + " (" + hex + ")";
         } catch (IOException _) {
             return hex;
+        }
+    }
+
+    /** Returns the first TIMESTAMP column of a result record, or null if it has none or was written with other columns. */
+    public static @Nullable Long decodeFirstTimestamp(byte[] bytes, List<Column> columns, DataFormat format) {
+        int index =
+                columns.stream().map(column -> column.type().kind()).toList().indexOf(TypeKind.TIMESTAMP);
+        if (index < 0) {
+            return null;
+        }
+        try {
+            return switch (format) {
+                case JSON ->
+                    TimeValues.parseTimestamp(MAPPER.readTree(bytes)
+                            .path(columns.get(index).name())
+                            .asText());
+                case AVRO -> (Long) AvroRows.decodeRow(bytes, columns)[index];
+            };
+        } catch (IOException _) {
+            return null;
         }
     }
 

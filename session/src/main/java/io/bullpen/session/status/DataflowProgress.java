@@ -81,7 +81,7 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
                 .toList();
     }
 
-    static long computeLag(PartitionStatus partition) {
+    public static long computeLag(PartitionStatus partition) {
         return Math.max(0, partition.endOffset() - partition.nextOffset());
     }
 

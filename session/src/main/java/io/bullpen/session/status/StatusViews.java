@@ -159,7 +159,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .build();
     }
 
-    static String formatConstant(Enum<?> constant) {
+    public static String formatConstant(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 

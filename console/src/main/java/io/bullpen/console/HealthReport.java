@@ -1,4 +1,4 @@
-package io.bullpen.cli.node;
+package io.bullpen.console;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.cluster.coordinator.ClusterControl;
@@ -51,9 +51,5 @@ public record HealthReport(boolean leader, List<String> workers) {
         } catch (IOException _) {
             return Optional.empty();
         }
-    }
-
-    byte[] encodeJson() throws IOException {
-        return JSON.writeValueAsBytes(this);
     }
 }

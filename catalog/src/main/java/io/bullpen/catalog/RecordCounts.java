@@ -1,0 +1,18 @@
+package io.bullpen.catalog;
+
+/** Source records by what became of them. Heartbeats are not counted. */
+public record RecordCounts(long accepted, long late, long rejected) {
+    public static final RecordCounts ZERO = new RecordCounts(0, 0, 0);
+
+    public RecordCounts plus(RecordCounts other) {
+        return new RecordCounts(accepted + other.accepted, late + other.late, rejected + other.rejected);
+    }
+
+    public RecordCounts minus(RecordCounts other) {
+        return new RecordCounts(accepted - other.accepted, late - other.late, rejected - other.rejected);
+    }
+
+    public long getTotal() {
+        return accepted + late + rejected;
+    }
+}

@@ -1,0 +1,57 @@
+package io.bullpen.cli;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.reference.audit.AuditPeriod;
+import io.bullpen.reference.audit.AuditReport;
+import io.bullpen.reference.audit.Auditor;
+import io.bullpen.reference.store.LogRecordStore;
+import io.bullpen.session.value.ValueText;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "audit",
+        description = "Check that source records = accepted + late + rejected, and hash each query's output.")
+final class AuditCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    @Mixin
+    private KafkaOptions kafka = new KafkaOptions();
+
+    @Option(names = "--from", paramLabel = "TIME", description = "The first event time, such as 2027-01-08T14:30:00Z.")
+    private @Nullable String startTime;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "The event time at which the range ends, exclusive.")
+    private @Nullable String endTime;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        AuditPeriod period = new AuditPeriod(
+                startTime == null ? Long.MIN_VALUE : ValueText.parseTimestamp(startTime),
+                endTime == null ? Long.MAX_VALUE : ValueText.parseTimestamp(endTime));
+        if (period.startNanos() >= period.endNanos()) {
+            throw new CommandException("--from %s must be before --to %s".formatted(startTime, endTime));
+        }
+        try (LogService log = kafka.connectRoutingLog();
+                LogRecordStore store = new LogRecordStore(log)) {
+            Namespace namespace = kafka.getNamespace();
+            Catalog catalog = store.readCatalog(namespace);
+            List<ReplayMark> checkpoints =
+                    Auditor.readCheckpoints(log, namespace, catalog).join();
+            AuditReport report = Auditor.auditRecords(store, namespace, catalog, checkpoints, period);
+            command.commandLine().getOut().println(report.formatText());
+            return report.listProblems().isEmpty() ? 0 : 1;
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.bullpen.console;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.dataflow.task.TaskMetric;
+import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.session.status.DataflowProgress;
+import io.bullpen.session.status.StatusViews;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One scrape of the Prometheus metrics. */
+final class ClusterMetrics {
+    private static final String PREFIX = "bullpen_";
+    private static final int OFFSETS_TIMEOUT_SECONDS = 5;
+
+    private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
+    private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
+    private final Catalog catalog;
+    private final ClusterStatus status;
+    private final double nowSeconds;
+
+    private ClusterMetrics(ConsoleBackend backend) {
+        catalog = backend.control().getCatalog();
+        status = backend.control().getStatus();
+        nowSeconds = backend.clock().millis() / 1e3;
+    }
+
+    static MetricSnapshots collectMetrics(ConsoleBackend backend) {
+        ClusterMetrics metrics = new ClusterMetrics(backend);
+        boolean leader = backend.control().isLeader();
+        metrics.addGauge("leader", "1 if this coordinator leads.", Labels.EMPTY, leader ? 1 : 0);
+        if (leader) {
+            metrics.addWorkers();
+            metrics.addDataflows(backend.log());
+        }
+        MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+        metrics.gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+        metrics.counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
+        return snapshots.build();
+    }
+
+    private void addWorkers() {
+        for (ClusterStatus.State state : ClusterStatus.State.values()) {
+            long count = status.workers().stream()
+                    .filter(worker -> worker.state() == state)
+                    .count();
+            addGauge("workers", "Workers by state.", Labels.of("state", StatusViews.formatConstant(state)), count);
+        }
+    }
+
+    /** The other metrics matter most when Kafka does not answer, so a failure only omits the stored offsets. */
+    private void addDataflows(LogService log) {
+        Map<DataflowEntry, CompletableFuture<List<OffsetRange>>> storedOffsets = new LinkedHashMap<>();
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            storedOffsets.put(
+                    dataflow,
+                    log.listOffsets(catalog.getStream(dataflow.table()).table().topic())
+                            .exceptionally(_ -> List.of())
+                            .completeOnTimeout(List.of(), OFFSETS_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        }
+        storedOffsets.forEach((dataflow, offsets) -> {
+            Labels labels = Labels.of(
+                    "table",
+                    dataflow.table(),
+                    "dataflow",
+                    Integer.toString(dataflow.id()),
+                    "role",
+                    dataflow.primary() ? "primary" : "catch-up");
+            DataflowProgress progress = DataflowProgress.of(dataflow, status);
+            addProgress(labels, progress);
+            addQueries(labels, progress);
+            progress.tasks().forEach(task -> addTask(labels, task));
+            addOffsets(labels, status.findCheckpoint(dataflow), offsets.join());
+        });
+    }
+
+    private void addProgress(Labels labels, DataflowProgress progress) {
+        boolean running = progress.dataflow().error() == null && status.isRunning(progress.dataflow());
+        addGauge("dataflow_running", "1 if all tasks of the dataflow run.", labels, running ? 1 : 0);
+        addGauge(
+                "output_age_seconds",
+                "The age of the event time below which all output is committed.",
+                labels,
+                computeAge(progress.getCommittedNanos()));
+        for (TaskStatus.PartitionStatus partition : progress.listPartitions()) {
+            Labels partitionLabels = labels.add("partition", Integer.toString(partition.partition()));
+            addGauge(
+                    "watermark_age_seconds",
+                    "The age of the partition's watermark.",
+                    partitionLabels,
+                    computeAge(partition.watermarkNanos()));
+            addGauge(
+                    "source_lag_records",
+                    "Records that were unread at the last fetch.",
+                    partitionLabels,
+                    DataflowProgress.computeLag(partition));
+        }
+    }
+
+    private void addQueries(Labels labels, DataflowProgress progress) {
+        for (QueryEntry entry : catalog.listQueries(progress.dataflow().id())) {
+            if (entry.isCurrent()) {
+                Labels queryLabels = labels.add("query", entry.query().name());
+                addCounter(
+                        "query_rows",
+                        "Committed result rows.",
+                        queryLabels,
+                        progress.countRows(entry.query().id()));
+                addGauge(
+                        "query_suspended",
+                        "1 if the query has exceeded a limit.",
+                        queryLabels,
+                        entry.suspension() == null ? 0 : 1);
+            }
+        }
+    }
+
+    private void addTask(Labels labels, TaskStatus task) {
+        Labels taskLabels = labels.add("task", Integer.toString(task.taskIndex()));
+        for (TaskMetric metric : TaskMetric.values()) {
+            String column = StatusViews.formatConstant(metric);
+            String name = "task_" + column.replace("_millis", "_seconds");
+            String help = "The column %s of SHOW TASKS.".formatted(column);
+            double value = task.metrics().getOrDefault(metric, 0L) / (column.endsWith("_millis") ? 1e3 : 1);
+            if (metric.isGauge()) {
+                addGauge(name, help, taskLabels, value);
+            } else {
+                addCounter(name, help, taskLabels, value);
+            }
+        }
+        TaskStatus.CheckpointStatus checkpoint = task.lastCheckpoint();
+        if (checkpoint != null) {
+            addGauge(
+                    "checkpoint_age_seconds",
+                    "The time since the last checkpoint completed.",
+                    labels,
+                    nowSeconds - checkpoint.completedEpochMillis() / 1e3);
+            addGauge(
+                    "checkpoint_duration_seconds",
+                    "The duration of the last checkpoint.",
+                    labels,
+                    checkpoint.durationMillis() / 1e3);
+            addGauge("checkpoint_bytes", "The state that the last checkpoint wrote.", labels, checkpoint.byteCount());
+        }
+    }
+
+    private void addOffsets(Labels labels, ReplayMark checkpoint, List<OffsetRange> stored) {
+        for (int partition = 0; partition < stored.size(); partition++) {
+            Labels partitionLabels = labels.add("partition", Integer.toString(partition));
+            long neededOffset =
+                    checkpoint.findPoint(partition).map(SourcePoint::offset).orElse(0L);
+            addGauge(
+                    "source_start_offset",
+                    "The first retained offset.",
+                    partitionLabels,
+                    stored.get(partition).start());
+            addGauge(
+                    "source_needed_offset",
+                    "The offset from which a recovery would read.",
+                    partitionLabels,
+                    neededOffset);
+            addGauge(
+                    "source_end_offset",
+                    "The offset of the next record.",
+                    partitionLabels,
+                    stored.get(partition).end());
+        }
+    }
+
+    private double computeAge(long timeNanos) {
+        return timeNanos == Long.MIN_VALUE ? Double.POSITIVE_INFINITY : nowSeconds - timeNanos / 1e9;
+    }
+
+    private void addGauge(String name, String help, Labels labels, Number value) {
+        gauges.computeIfAbsent(
+                        name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(labels)
+                        .value(value.doubleValue())
+                        .build());
+    }
+
+    private void addCounter(String name, String help, Labels labels, Number value) {
+        counters.computeIfAbsent(
+                        name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
+                .dataPoint(CounterDataPointSnapshot.builder()
+                        .labels(labels)
+                        .value(value.doubleValue())
+                        .build());
+    }
+}

@@ -1,0 +1,118 @@
+package io.bullpen.console;
+
+import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.security.Authenticator;
+import io.javalin.Javalin;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.ServiceUnavailableResponse;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP server of one coordinator. */
+public final class ConsoleServer implements AutoCloseable {
+    static final String READY_PATH = "/ready";
+
+    private final ConsoleBackend backend;
+    private final RateHistory history = new RateHistory();
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("console-sampler").factory());
+    private final Javalin server;
+
+    /** Listens on {@code address}. Without {@code authenticator} it serves plain HTTP to anyone who can connect. */
+    public ConsoleServer(InetSocketAddress address, ConsoleBackend backend, @Nullable Authenticator authenticator) {
+        this.backend = backend;
+        server = Javalin.create(config -> {
+                    config.startup.showJavalinBanner = false;
+                    config.startup.showOldJavalinVersionWarning = false;
+                    config.jetty.addConnector((jetty, http) -> createConnector(jetty, http, address, authenticator));
+                    config.staticFiles.add("/io/bullpen/console/web");
+                    config.staticFiles.enableWebjars();
+                    config.routes.before(new RequestGuard(address.getHostString(), authenticator)::checkRequest);
+                    addRoutes(config.routes);
+                })
+                .start();
+        var _ = sampler.scheduleWithFixedDelay(
+                () -> history.addSample(backend.clock().millis(), backend.listDataflows()), 0, 1, TimeUnit.SECONDS);
+    }
+
+    public int getPort() {
+        return server.port();
+    }
+
+    @Override
+    public void close() {
+        sampler.shutdownNow();
+        server.stop();
+    }
+
+    private void addRoutes(RoutesConfig routes) {
+        routes.get(HealthReport.PATH, context -> context.json(HealthReport.of(backend.control())));
+        routes.get(READY_PATH, this::sendReadiness);
+        routes.get("/metrics", this::sendMetrics);
+
+        StatusEndpoints status = new StatusEndpoints(backend, history);
+        routes.before("/api/*", _ -> requireLeader());
+        routes.get("/api/overview", status::sendOverview);
+        routes.get("/api/views/{name}", status::sendView);
+        routes.get("/api/query", status::sendQuery);
+        routes.get("/api/side-outputs", context -> context.json(SideOutputTail.readRecords(backend)));
+        routes.post("/api/sql", new SqlEndpoint(backend.sql())::executeScript);
+        routes.exception(
+                QueryException.class,
+                (failure, context) ->
+                        context.status(HttpStatus.BAD_REQUEST).result(String.valueOf(failure.getMessage())));
+    }
+
+    private void sendReadiness(Context context) {
+        requireLeader();
+        if (HealthReport.of(backend.control()).workers().isEmpty()) {
+            throw new ServiceUnavailableResponse("no worker has joined");
+        }
+        context.result("ready\n");
+    }
+
+    private void sendMetrics(Context context) throws IOException {
+        context.contentType(PrometheusTextFormatWriter.CONTENT_TYPE);
+        PrometheusTextFormatWriter.create()
+                .write(context.res().getOutputStream(), ClusterMetrics.collectMetrics(backend));
+    }
+
+    private void requireLeader() {
+        if (!backend.control().isLeader()) {
+            LeaderEntry leader = backend.control().getCatalog().leader();
+            throw new ServiceUnavailableResponse(
+                    leader == null
+                            ? "no coordinator leads yet"
+                            : "this coordinator is a standby; use the leader, " + leader.nodeId());
+        }
+    }
+
+    private static ServerConnector createConnector(
+            Server jetty, HttpConfiguration http, InetSocketAddress address, @Nullable Authenticator authenticator) {
+        SslContextFactory.Server tls = null;
+        if (authenticator != null) {
+            tls = new SslContextFactory.Server();
+            tls.setSslContext(authenticator.getCredentials().getTlsContext());
+            // Health checks may use an address that the certificate does not name.
+            http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+        }
+        ServerConnector connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));
+        connector.setHost(address.getHostString());
+        connector.setPort(address.getPort());
+        return connector;
+    }
+}

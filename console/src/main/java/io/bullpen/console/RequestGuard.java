@@ -1,0 +1,86 @@
+package io.bullpen.console;
+
+import io.bullpen.security.Authenticator;
+import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
+import io.javalin.http.Header;
+import io.javalin.http.UnauthorizedResponse;
+import io.javalin.security.BasicAuthCredentials;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses requests from other origins and from unknown users. It runs before every handler. */
+final class RequestGuard {
+    private static final String USER_ATTRIBUTE = "bullpen.user";
+    private static final String DEFAULT_USER = "bullpen";
+    private static final Set<String> LOOPBACK_NAMES = Set.of("localhost", "127.0.0.1", "[::1]");
+    private static final Set<String> PUBLIC_PATHS = Set.of(HealthReport.PATH, ConsoleServer.READY_PATH);
+    private static final Map<String, String> RESPONSE_HEADERS = Map.of(
+            // The chart library's SVG elements have style attributes.
+            "Content-Security-Policy",
+            "default-src 'self'; style-src-attr 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; object-src 'none'",
+            "Cross-Origin-Resource-Policy",
+            "same-origin",
+            "Referrer-Policy",
+            "same-origin",
+            "X-Content-Type-Options",
+            "nosniff",
+            "Cache-Control",
+            "no-store");
+
+    private final String host;
+    private final @Nullable Authenticator authenticator;
+
+    RequestGuard(String host, @Nullable Authenticator authenticator) {
+        this.host = host;
+        this.authenticator = authenticator;
+    }
+
+    static String getUser(Context context) {
+        return Objects.requireNonNullElse(context.attribute(USER_ATTRIBUTE), DEFAULT_USER);
+    }
+
+    void checkRequest(Context context) {
+        RESPONSE_HEADERS.forEach(context::header);
+        checkOrigin(context);
+        if (authenticator == null) {
+            checkHost(context.req().getServerName());
+        } else if (!PUBLIC_PATHS.contains(context.path())) {
+            authenticateUser(context, authenticator);
+        }
+    }
+
+    private static void checkOrigin(Context context) {
+        String origin = context.header(Header.ORIGIN);
+        if (origin != null && !origin.equalsIgnoreCase(context.scheme() + "://" + context.header(Header.HOST))) {
+            throw new ForbiddenResponse(
+                    "requests from origin %s are refused; open the console directly".formatted(origin));
+        }
+    }
+
+    /** A page whose own name resolves to this address passes the origin check. With TLS, the certificate excludes it. */
+    private void checkHost(String name) {
+        if (!name.equalsIgnoreCase(host) && !LOOPBACK_NAMES.contains(name)) {
+            throw new ForbiddenResponse("host %s is not this server; use %s".formatted(name, host));
+        }
+    }
+
+    private static void authenticateUser(Context context, Authenticator authenticator) {
+        BasicAuthCredentials credentials = parseCredentials(context);
+        if (credentials == null || !authenticator.checkPassword(credentials.getUsername(), credentials.getPassword())) {
+            context.header(Header.WWW_AUTHENTICATE, "Basic realm=\"Bullpen\", charset=\"UTF-8\"");
+            throw new UnauthorizedResponse("the user name or password is missing or wrong; use those of a SQL user");
+        }
+        context.attribute(USER_ATTRIBUTE, credentials.getUsername());
+    }
+
+    private static @Nullable BasicAuthCredentials parseCredentials(Context context) {
+        try {
+            return context.basicAuthCredentials();
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            return null;
+        }
+    }
+}

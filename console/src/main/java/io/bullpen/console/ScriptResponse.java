@@ -1,0 +1,106 @@
+package io.bullpen.console;
+
+import io.bullpen.catalog.Json;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.session.Command;
+import io.bullpen.session.Execution;
+import io.bullpen.session.Result;
+import io.bullpen.session.SqlService;
+import io.bullpen.session.SqlSession;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the outcome of one script. A line is a {@link TextTable} with the next rows, or has one of the fields
+ * {@code notice}, {@code tag} (which ends a statement) and {@code error} (which ends the script).
+ */
+final class ScriptResponse {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ScriptResponse.class);
+    private static final Json JSON = new Json();
+
+    private final OutputStream output;
+    private volatile boolean connected = true;
+
+    ScriptResponse(OutputStream output) {
+        this.output = output;
+    }
+
+    boolean isConnected() {
+        return connected;
+    }
+
+    void runScript(SqlService service, String user, String sql) {
+        try (SqlSession session = service.openSession(user, notice -> writeMessage(Map.of("notice", notice)))) {
+            for (Command command : session.parseCommands(sql)) {
+                writeMessage(Map.of("tag", runStatement(command.prepareExecution())));
+            }
+        } catch (QueryException failure) {
+            writeError(String.valueOf(failure.getMessage()), failure.getPosition());
+        } catch (InterruptedException _) {
+            writeError("the statement was canceled", 0);
+        } catch (RuntimeException | StackOverflowError failure) {
+            LOGGER.error("A statement from the console failed", failure);
+            writeError("internal error; see the coordinator's log", 0);
+        }
+    }
+
+    /** Blocks while the client does not read, which stops the cursor too. */
+    synchronized void writeLine(ByteSlice line) {
+        try {
+            output.write(line.array(), line.offset(), line.length());
+            output.write('\n');
+            output.flush();
+        } catch (IOException _) {
+            connected = false;
+        }
+    }
+
+    /** Returns the command tag. */
+    private String runStatement(Execution execution) throws InterruptedException {
+        return switch (execution.action().execute()) {
+            case Result.Completion completion -> completion.tag();
+            case Result.Rows rows -> "SELECT " + writeRows(execution.columns(), rows);
+            case Result.Deallocation _ -> "DEALLOCATE";
+            case Result.CopyIn _ -> throw createCopyError();
+            case Result.CopyOut copy -> {
+                copy.lines().close();
+                throw createCopyError();
+            }
+        };
+    }
+
+    private long writeRows(List<Column> columns, Result.Rows rows) throws InterruptedException {
+        long rowCount = 0;
+        try (var cursor = rows.cursor()) {
+            writeMessage(TextTable.of(columns, List.of()));
+            for (var batch = cursor.readBatch(); !batch.isEmpty(); batch = cursor.readBatch()) {
+                writeMessage(TextTable.of(columns, batch));
+                if (!connected) {
+                    throw new InterruptedException();
+                }
+                rowCount += batch.size();
+            }
+        }
+        return rowCount;
+    }
+
+    private static QueryException createCopyError() {
+        return new QueryException(
+                SqlState.FEATURE_NOT_SUPPORTED, "the console does not run COPY; use bullpen sql or psql");
+    }
+
+    private void writeError(String message, int position) {
+        writeMessage(Map.of("error", message, "position", position));
+    }
+
+    private void writeMessage(Object message) {
+        writeLine(JSON.encodeValue(message));
+    }
+}

@@ -1,0 +1,112 @@
+import { createBlock, formatCompact } from "./dom.js";
+
+const charts = new Map();
+const resizeObserver = new ResizeObserver((entries) => {
+  for (const { target } of entries) {
+    charts.get(target).resize();
+  }
+});
+
+export function getColor(name) {
+  return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+}
+
+function createTheme() {
+  const textStyle = { color: getColor("muted") };
+  const lineStyle = { color: getColor("border") };
+  const axis = {
+    axisLine: { lineStyle },
+    axisTick: { show: false },
+    axisLabel: { ...textStyle, hideOverlap: true },
+    splitLine: { lineStyle },
+  };
+  const [rising, falling] = ["success", "error"].map(getColor);
+  return {
+    color: ["accent", "success", "secondary", "warning", "error"].map(getColor),
+    legend: { textStyle, pageTextStyle: textStyle },
+    candlestick: { itemStyle: { color: rising, borderColor: rising, color0: falling, borderColor0: falling } },
+    categoryAxis: axis,
+    timeAxis: axis,
+    valueAxis: axis,
+  };
+}
+
+export function createChartBlock() {
+  return createBlock("chart");
+}
+
+/** Draws or updates the chart in `element`, which must be in the document. */
+export function drawChart(element, option) {
+  if (!charts.has(element)) {
+    charts.set(element, globalThis.echarts.init(element, createTheme(), { renderer: "svg" }));
+    resizeObserver.observe(element);
+  }
+  const defaults = {
+    animation: false,
+    useUTC: true,
+    grid: { left: 8, right: 16, top: 30, bottom: 4, containLabel: true },
+    legend: {
+      type: "scroll",
+      show: option.series.length > 1,
+      right: 0,
+      icon: "roundRect",
+      itemHeight: 4,
+      itemWidth: 14,
+    },
+    // The default render mode builds the tooltip from HTML.
+    tooltip: {
+      trigger: "axis",
+      renderMode: "richText",
+      confine: true,
+      backgroundColor: getColor("border"),
+      borderWidth: 0,
+      textStyle: { color: getColor("text") },
+    },
+  };
+  charts.get(element).setOption({ ...defaults, ...option }, { replaceMerge: ["series", "xAxis", "yAxis"] });
+}
+
+/** `gettersByName` has, for each line, the function from a sample to its value. */
+export function drawSamples(element, samples, gettersByName) {
+  drawChart(element, {
+    xAxis: createTimeAxis(),
+    yAxis: createCountAxis(),
+    series: Object.entries(gettersByName).map(([name, getValue]) => ({
+      ...createLineSeries(
+        name,
+        samples.map((sample) => [sample.epochMillis, getValue(sample)]),
+      ),
+      areaStyle: { opacity: 0.1 },
+    })),
+  });
+}
+
+/** A bar is `{ label, value, color? }`. */
+export function drawBars(element, bars) {
+  const data = bars.map(({ value, color = "accent" }) => ({ value, itemStyle: { color: getColor(color) } }));
+  drawChart(element, {
+    xAxis: { type: "category", data: bars.map((bar) => bar.label) },
+    yAxis: createCountAxis(),
+    series: [{ type: "bar", barMaxWidth: 36, barMinHeight: 3, data }],
+  });
+}
+
+export function createTimeAxis() {
+  return { type: "time", splitNumber: 3, axisLabel: { formatter: "{HH}:{mm}:{ss}" } };
+}
+
+function createCountAxis() {
+  return { type: "value", splitNumber: 4, axisLabel: { formatter: formatCompact } };
+}
+
+export function createLineSeries(name, data) {
+  return { type: "line", name, data, showSymbol: data.length === 1 };
+}
+
+export function disposeCharts() {
+  resizeObserver.disconnect();
+  for (const chart of charts.values()) {
+    chart.dispose();
+  }
+  charts.clear();
+}

@@ -1,0 +1,58 @@
+/** String children become text nodes. The console never parses text as HTML. */
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export function createBlock(className, ...children) {
+  return createElement("div", { className }, ...children);
+}
+
+export function createCard(title, ...children) {
+  return createElement("section", { className: "card" }, createElement("h2", {}, title), ...children);
+}
+
+export function createBadge(text, severity) {
+  return createElement("span", { className: `badge ${severity}` }, text);
+}
+
+export function createStateBadge(state) {
+  const severities = { running: "success", active: "success", failed: "error", suspended: "error" };
+  return createBadge(state, severities[state] ?? "warning");
+}
+
+/** A cell is a node, a string, a number or null. */
+export function createTable(
+  titles,
+  rows,
+  isRightAligned = (index) => rows.some((row) => typeof row[index] === "number"),
+) {
+  const classNames = titles.map((_, index) => (isRightAligned(index) ? "number" : ""));
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      {},
+      ...cells.map((cell, index) => createElement(tag, { className: classNames[index] }, formatCell(cell))),
+    );
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", titles)),
+    createElement("tbody", {}, ...rows.map((row) => createRow("td", row))),
+  );
+}
+
+function formatCell(cell) {
+  return typeof cell === "number" ? cell.toLocaleString("en") : (cell ?? "");
+}
+
+/** Skips the update while the user clicks or has selected text in `container`, which it would cancel. */
+export function updateChildren(container, ...children) {
+  const selection = getSelection();
+  if (!container.matches(":active") && (selection.isCollapsed || !container.contains(selection.anchorNode))) {
+    container.replaceChildren(...children);
+  }
+}
+
+export const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;

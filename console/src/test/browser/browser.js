@@ -1,0 +1,38 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--disable-gpu", "--disable-quic"],
+});
+after(() => browser.close());
+
+/** Tests the page at `path` of $CONSOLE_URL, and leaves a screenshot in target/screenshots. */
+export function testPage(name, path, checkPage) {
+  test(name, async () => {
+    const baseUrl = process.env.CONSOLE_URL;
+    const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+    const errors = [];
+    page.setDefaultTimeout(60_000);
+    page.on("pageerror", (error) => errors.push(error.stack));
+    page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
+    page.on("request", (request) => request.url().startsWith(baseUrl) || errors.push(`requested ${request.url()}`));
+    try {
+      await page.goto(`${baseUrl}/#${path}`);
+      await checkPage(page);
+      assert.equal(await page.locator("#failure").textContent(), "");
+      assert.deepEqual([...new Set(errors)], []);
+    } finally {
+      const file = new URL(`../../../target/screenshots/${name.replaceAll(" ", "-")}.png`, import.meta.url);
+      await page.screenshot({ path: fileURLToPath(file), fullPage: true });
+      await page.close();
+    }
+  });
+}
+
+export function waitForText(page, selector, hasText) {
+  return page.locator(selector, { hasText }).first().waitFor();
+}

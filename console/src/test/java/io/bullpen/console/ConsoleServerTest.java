@@ -1,0 +1,243 @@
+package io.bullpen.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.data.Column;
+import io.bullpen.security.Authenticator;
+import io.bullpen.security.Credentials;
+import io.bullpen.security.CredentialsGenerator;
+import io.bullpen.security.ScramVerifier;
+import io.bullpen.session.Command;
+import io.bullpen.session.Execution;
+import io.bullpen.session.Result;
+import io.bullpen.session.SqlEngine;
+import io.bullpen.session.SqlService;
+import io.bullpen.session.SqlSession;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class ConsoleServerTest {
+    private static final String HOST = "localhost";
+
+    private final FixedCluster cluster = new FixedCluster();
+
+    @AutoClose
+    private HttpClient client = HttpClient.newHttpClient();
+
+    @AutoClose
+    private ConsoleServer server;
+
+    private String baseUrl;
+
+    @Test
+    void servesPageAndChartLibraryUnderContentSecurityPolicy() throws Exception {
+        startServer(createEngine(), null);
+        HttpResponse<String> page = sendRequest(createRequest("/"));
+
+        assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
+                .contains("default-src 'self'", "frame-ancestors 'none'");
+        String libraryPath = page.body().replaceFirst("(?s).*\"(/webjars/[^\"]+)\".*", "$1");
+        assertThat(sendRequest(createRequest(libraryPath)).body()).contains("candlestick");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"http://other.example", "http://localhost:1", "null"})
+    void refusesOtherOrigin(String origin) throws Exception {
+        startServer(createEngine(), null);
+
+        assertThat(sendRequest(createScriptRequest("SELECT 1").header("Origin", origin))
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(sendRequest(createScriptRequest("SELECT 1").header("Origin", baseUrl))
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"other.example, 403", "localhost.other.example, 403", "localhost:9000, 200", "[::1]:9000, 200"})
+    void checksHostHeader(String hostHeader, int expectedStatus) throws Exception {
+        startServer(createEngine(), null);
+        try (Socket socket = new Socket(HOST, server.getPort())) {
+            assertThat(requestHealth(socket, hostHeader)).startsWith("HTTP/1.1 " + expectedStatus);
+        }
+    }
+
+    @Test
+    void requiresTlsAndPasswordWithCredentials(@TempDir Path directory) throws Exception {
+        Credentials credentials = CredentialsGenerator.createDirectory(directory.resolve("credentials"), List.of());
+        Map<String, String> verifiers =
+                Map.of("analyst", ScramVerifier.fromPassword("pass:word").formatText());
+        startServer(createEngine(), new Authenticator(credentials, user -> Optional.ofNullable(verifiers.get(user))));
+        client = HttpClient.newBuilder().sslContext(credentials.getTlsContext()).build();
+
+        for (String path : List.of("/", "/main.js", "/metrics", "/api/overview")) {
+            assertThat(sendRequest(createRequest(path)).statusCode()).isEqualTo(401);
+            assertThat(sendAuthenticatedRequest(createRequest(path), "analyst:wrong")
+                            .statusCode())
+                    .isEqualTo(401);
+            assertThat(sendAuthenticatedRequest(createRequest(path), "analyst").statusCode())
+                    .isEqualTo(401);
+            assertThat(sendAuthenticatedRequest(createRequest(path), "analyst:").statusCode())
+                    .isEqualTo(401);
+            assertThat(sendAuthenticatedRequest(createRequest(path), "analyst:pass:word")
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+        assertThat(sendRequest(createScriptRequest("SELECT 1")).statusCode()).isEqualTo(401);
+        assertThat(sendAuthenticatedRequest(createScriptRequest("SELECT current_user"), "analyst:pass:word")
+                        .body())
+                .contains("[[\"analyst\"]]");
+        try (Socket socket = credentials.getTlsContext().getSocketFactory().createSocket(HOST, server.getPort())) {
+            assertThat(requestHealth(socket, "unlisted.example")).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void isReadyOnlyAsLeaderWithWorker() throws Exception {
+        startServer(createEngine(), null);
+        assertThat(sendRequest(createRequest("/ready")).body()).isEqualTo("no worker has joined");
+
+        cluster.status = new ClusterStatus(List.of(
+                new ClusterStatus.WorkerStatus("worker", "address", 1, ClusterStatus.State.ACTIVE, 0, List.of())));
+        assertThat(sendRequest(createRequest("/ready")).statusCode()).isEqualTo(200);
+        assertThat(sendRequest(createRequest("/metrics")).body()).contains("bullpen_workers{state=\"active\"} 1.0");
+
+        cluster.leader = false;
+        assertThat(sendRequest(createRequest("/ready")).statusCode()).isEqualTo(503);
+        assertThat(sendRequest(createScriptRequest("SELECT 1")).statusCode()).isEqualTo(503);
+        assertThat(sendRequest(createRequest("/health")).body()).contains("\"leader\":false");
+        assertThat(sendRequest(createRequest("/metrics")).body())
+                .contains("bullpen_leader 0.0")
+                .doesNotContain("bullpen_workers");
+    }
+
+    @Test
+    void streamsRowsAndStopsScriptAtFirstError() throws Exception {
+        startServer(createEngine(), null);
+
+        assertThat(sendRequest(createScriptRequest("SELECT 9007199254740993; SUBSCRIBE absent; SELECT 'unreached'"))
+                        .body())
+                .containsSubsequence("[[\"9007199254740993\"]]", "\"tag\":\"SELECT 1\"", "\"error\":", "absent")
+                .doesNotContain("unreached");
+    }
+
+    @Test
+    void closesBlockedSessionWhenClientDisconnects() throws Exception {
+        BlockingService service = new BlockingService();
+        startServer(service, null);
+
+        client.send(createScriptRequest("SUBSCRIBE idle").build(), HttpResponse.BodyHandlers.ofInputStream())
+                .body()
+                .close();
+
+        assertThat(service.closed).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    /** Returns the status line. The JDK's client cannot set the Host header. */
+    private static String requestHealth(Socket socket, String hostHeader) throws IOException {
+        String request = "GET /health HTTP/1.1\r\nHost: " + hostHeader + "\r\n\r\n";
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8)).readLine();
+    }
+
+    private HttpResponse<String> sendAuthenticatedRequest(HttpRequest.Builder request, String userAndPassword)
+            throws IOException, InterruptedException {
+        String encoded = Base64.getEncoder().encodeToString(userAndPassword.getBytes(StandardCharsets.UTF_8));
+        return sendRequest(request.header("Authorization", "Basic " + encoded));
+    }
+
+    private SqlService createEngine() {
+        return new SqlEngine(cluster, null, Namespace.DEFAULT, InstantSource.system());
+    }
+
+    private void startServer(SqlService sql, Authenticator authenticator) {
+        server = new ConsoleServer(
+                new InetSocketAddress(HOST, 0),
+                new ConsoleBackend(cluster, sql, null, Namespace.DEFAULT, InstantSource.system()),
+                authenticator);
+        baseUrl = "%s://%s:%d".formatted(authenticator == null ? "http" : "https", HOST, server.getPort());
+    }
+
+    private HttpRequest.Builder createRequest(String path) {
+        return HttpRequest.newBuilder(URI.create(baseUrl + path));
+    }
+
+    private HttpRequest.Builder createScriptRequest(String sql) {
+        return createRequest("/api/sql").POST(HttpRequest.BodyPublishers.ofString(sql));
+    }
+
+    private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws IOException, InterruptedException {
+        return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** A session whose only statement waits forever for its first row. */
+    private static final class BlockingService implements SqlService, SqlSession {
+        final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+        @Override
+        public SqlSession openSession(String user, Consumer<String> notices) {
+            return this;
+        }
+
+        @Override
+        public Optional<String> findForwardingAddress() {
+            return Optional.empty();
+        }
+
+        @Override
+        public List<Command> parseCommands(String sql) {
+            return List.of(() -> Execution.withoutRows(() -> new Result.Rows(() -> {
+                new CountDownLatch(1).await();
+                return List.of();
+            })));
+        }
+
+        @Override
+        public boolean isInTransactionBlock() {
+            return false;
+        }
+
+        @Override
+        public Map<String, String> getReportedSettings() {
+            return Map.of();
+        }
+
+        @Override
+        public Optional<List<Column>> findCursorColumns(String name) {
+            return Optional.empty();
+        }
+
+        @Override
+        public void close() {
+            closed.complete(null);
+        }
+    }
+}

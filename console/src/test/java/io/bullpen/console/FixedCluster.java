@@ -1,0 +1,52 @@
+package io.bullpen.console;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.coordinator.StatisticsStore;
+import io.bullpen.dataflow.graph.OperatorProfile;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A coordinator with an empty catalog, whose role and status the test sets. */
+final class FixedCluster implements ClusterControl {
+    volatile boolean leader = true;
+    volatile ClusterStatus status = new ClusterStatus(List.of());
+
+    @Override
+    public Catalog getCatalog() {
+        return Catalog.EMPTY;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leader;
+    }
+
+    @Override
+    public ClusterStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public StatisticsStore getStatistics() {
+        return new StatisticsStore();
+    }
+
+    @Override
+    public CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Catalog> updateCatalog(Hold hold, Update update) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+        throw new UnsupportedOperationException();
+    }
+}

@@ -1,0 +1,70 @@
+package io.bullpen.reference.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.reference.store.CommittedRecord;
+import io.bullpen.reference.store.RecordStore;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The source offsets that the committed records of one side output name. */
+final class SideOutputIndex {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private final String topic;
+
+    /** By source partition and offset, the number of records. */
+    private final Map<Integer, NavigableMap<Long, Integer>> recordCounts = new HashMap<>();
+
+    SideOutputIndex(RecordStore store, String topic) {
+        this.topic = topic;
+        store.scanTopic(topic, this::addRecord);
+    }
+
+    /** Returns the problems, unless the records within {@code range} are exactly one per expected offset. */
+    List<String> compareOffsets(CountedRange range, List<Long> expectedOffsets) {
+        SortedMap<Long, Integer> excess = new TreeMap<>(recordCounts
+                .getOrDefault(range.partition(), Collections.emptyNavigableMap())
+                .subMap(range.offsets().start(), range.offsets().end()));
+        expectedOffsets.forEach(offset -> excess.merge(offset, -1, Integer::sum));
+        return Stream.concat(
+                        describeOffsets(excess, -1, "missing from").stream(),
+                        describeOffsets(excess, 1, "unexpected or repeated in").stream())
+                .toList();
+    }
+
+    private Optional<String> describeOffsets(SortedMap<Long, Integer> excess, int sign, String problem) {
+        List<Long> offsets = excess.entrySet().stream()
+                .filter(entry -> Integer.signum(entry.getValue()) == sign)
+                .map(Map.Entry::getKey)
+                .toList();
+        return offsets.stream()
+                .findFirst()
+                .map(first -> "offset %d is %s %s (%d in total)".formatted(first, problem, topic, offsets.size()));
+    }
+
+    private void addRecord(CommittedRecord record) {
+        try {
+            JsonNode fields = MAPPER.readTree(Objects.requireNonNullElse(record.value(), new byte[0]));
+            recordCounts
+                    .computeIfAbsent(fields.required("partition").intValue(), _ -> new TreeMap<>())
+                    .merge(fields.required("offset").longValue(), 1, Integer::sum);
+        } catch (IOException | IllegalArgumentException _) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "offset %d of %s is not a side-output record; allow only Bullpen to write that topic"
+                            .formatted(record.offset(), topic));
+        }
+    }
+}

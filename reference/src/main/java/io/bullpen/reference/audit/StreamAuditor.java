@@ -1,0 +1,86 @@
+package io.bullpen.reference.audit;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.reference.source.PartitionClassifier;
+import io.bullpen.reference.source.RecordOutcome;
+import io.bullpen.reference.store.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Classifies ranges of one stream again, and compares the outcome with what the engine recorded. */
+final class StreamAuditor {
+    private final RecordStore store;
+    private final StreamEntry stream;
+    private final SideOutputIndex late;
+    private final SideOutputIndex rejected;
+
+    StreamAuditor(RecordStore store, Namespace namespace, StreamEntry stream) {
+        this.store = store;
+        this.stream = stream;
+        String table = stream.table().name();
+        late = new SideOutputIndex(store, namespace.getLatePartition(table).topic());
+        rejected =
+                new SideOutputIndex(store, namespace.getRejectedPartition(table).topic());
+    }
+
+    /** Audits what one dataflow has read. {@code marks} are its marks in time order. */
+    List<PartitionAudit> auditDataflow(List<ReplayMark> marks, AuditPeriod period) {
+        List<OffsetRange> stored = store.listOffsets(stream.table().topic());
+        return IntStream.range(0, Math.min(stored.size(), stream.partitionCount()))
+                .parallel()
+                .mapToObj(partition -> CountedRange.findRange(
+                        stream.table().name(),
+                        partition,
+                        marks,
+                        stored.get(partition).start(),
+                        period))
+                .flatMap(Optional::stream)
+                .map(range -> auditRange(range, createClassifier(range, marks)))
+                .toList();
+    }
+
+    /** Only the watermark at the start of {@code range} is taken from the engine. */
+    private PartitionClassifier createClassifier(CountedRange range, List<ReplayMark> marks) {
+        Stream<SourcePoint> earlierPoints = marks.stream()
+                .map(mark -> CountedRange.getPoint(mark, range.partition()))
+                .filter(point -> point.offset() <= range.offsets().start());
+        return new PartitionClassifier(
+                stream.table(),
+                range.partition(),
+                Stream.concat(stream.advances().stream(), earlierPoints).toList());
+    }
+
+    private PartitionAudit auditRange(CountedRange range, PartitionClassifier classifier) {
+        LongAdder acceptedCount = new LongAdder();
+        List<Long> lateOffsets = new ArrayList<>();
+        List<Long> rejectedOffsets = new ArrayList<>();
+        store.scanRange(new LogPartition(stream.table().topic(), range.partition()), range.offsets(), record -> {
+            switch (classifier.classifyRecord(record)) {
+                case RecordOutcome.Accepted _ -> acceptedCount.increment();
+                case RecordOutcome.Excluded excluded ->
+                    (excluded.reason() == RecordOutcome.Reason.LATE ? lateOffsets : rejectedOffsets)
+                            .add(record.offset());
+                case RecordOutcome.Heartbeat _ -> {}
+            }
+        });
+        RecordCounts counts = new RecordCounts(acceptedCount.sum(), lateOffsets.size(), rejectedOffsets.size());
+        List<String> problems = new ArrayList<>(late.compareOffsets(range, lateOffsets));
+        problems.addAll(rejected.compareOffsets(range, rejectedOffsets));
+        if (!counts.equals(range.counts())) {
+            problems.add(
+                    "the engine's counts differ from the log, which has %d accepted, %d late and %d rejected records"
+                            .formatted(counts.accepted(), counts.late(), counts.rejected()));
+        }
+        return new PartitionAudit(range, counts, problems);
+    }
+}
