@@ -117,6 +117,9 @@ class AuditTest extends ClusterFixture {
         simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), 60));
         assertThat(runAudit(AuditPeriod.UNBOUNDED).partitions().getFirst())
                 .isEqualTo(report.partitions().getFirst());
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).formatText())
+                .contains("WARNING: partition 0 of events is not audited in full");
+        assertThat(runAudit(recent).warnings()).isEmpty();
     }
 
     @Test

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.SortedMap;
 
 /** The audited ranges of the sources, and the hash of each query's output by query name. */
-public record AuditReport(List<PartitionAudit> partitions, SortedMap<String, OutputHash> outputs) {
+public record AuditReport(
+        List<PartitionAudit> partitions, List<String> warnings, SortedMap<String, OutputHash> outputs) {
     public List<String> listProblems() {
         List<String> problems = partitions.stream()
                 .flatMap(audit -> audit.problems().stream()
@@ -48,6 +49,7 @@ public record AuditReport(List<PartitionAudit> partitions, SortedMap<String, Out
         lines.add(formatOutputRow("query", "rows", "hash"));
         outputs.forEach((query, hash) -> lines.add(formatOutputRow(query, hash.getRowCount(), hash.formatHex())));
         lines.add("");
+        warnings.forEach(warning -> lines.add("WARNING: " + warning));
         List<String> problems = listProblems();
         problems.forEach(problem -> lines.add("FAILED: " + problem));
         if (problems.isEmpty()) {

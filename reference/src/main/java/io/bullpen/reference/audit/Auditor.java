@@ -40,16 +40,19 @@ public final class Auditor {
     public static AuditReport auditRecords(
             RecordStore store, Namespace namespace, Catalog catalog, List<ReplayMark> checkpoints, AuditPeriod period) {
         List<PartitionAudit> partitions = new ArrayList<>();
+        List<String> warnings = new ArrayList<>();
         for (StreamEntry stream : catalog.streams().values()) {
             StreamAuditor auditor = new StreamAuditor(store, namespace, stream);
-            groupMarksByDataflow(catalog, stream, checkpoints)
-                    .forEach(marks -> partitions.addAll(auditor.auditDataflow(marks, period)));
+            for (List<ReplayMark> marks : groupMarksByDataflow(catalog, stream, checkpoints)) {
+                partitions.addAll(auditor.auditDataflow(marks, period));
+                warnings.addAll(auditor.listRetentionWarnings(marks, period));
+            }
         }
         Map<String, OutputHash> outputs = catalog.queries().values().parallelStream()
                 .filter(QueryEntry::isCurrent)
                 .collect(Collectors.toMap(
                         entry -> entry.query().name(), entry -> OutputHash.computeHash(store, entry, period)));
-        return new AuditReport(partitions, new TreeMap<>(outputs));
+        return new AuditReport(partitions, warnings, new TreeMap<>(outputs));
     }
 
     private static Collection<List<ReplayMark>> groupMarksByDataflow(

@@ -49,6 +49,23 @@ final class StreamAuditor {
                 .toList();
     }
 
+    /** Describes the parts of {@code period} that {@link #auditDataflow} omits. */
+    List<String> listRetentionWarnings(List<ReplayMark> marks, AuditPeriod period) {
+        List<OffsetRange> stored = store.listOffsets(stream.table().topic());
+        return IntStream.range(0, stream.partitionCount())
+                .mapToObj(partition -> CountedRange.findRange(stream.table().name(), partition, marks, 0, period))
+                .flatMap(Optional::stream)
+                .filter(range -> range.partition() >= stored.size()
+                        || range.offsets().start()
+                                < stored.get(range.partition()).start())
+                .map(range -> "partition %d of %s is not audited in full, because offset %d is no longer retained"
+                        .formatted(
+                                range.partition(),
+                                range.table(),
+                                range.offsets().start()))
+                .toList();
+    }
+
     /** Only the watermark at the start of {@code range} is taken from the engine. */
     private PartitionClassifier createClassifier(CountedRange range, List<ReplayMark> marks) {
         Stream<SourcePoint> earlierPoints = marks.stream()
