@@ -13,8 +13,8 @@ import java.util.TreeMap;
 
 /** Chooses how the source rows of a query reach its first keyed operator. Later operators follow from properties. */
 final class StrategyChooser {
-    /** TIME and SINGLE give up sharing with later queries for good, so their cost must be lower by this factor. */
-    private static final double UNSHARED_STATE_PENALTY = 1.2;
+    /** TIME and SINGLE give up sharing with later queries for good, so they must make the whole plan this much cheaper. */
+    private static final double UNSHARED_STATE_PENALTY = 1.1;
 
     /** Removes rounding errors, so that equal plans tie and the first strategy wins. */
     private static final double COST_RESOLUTION_NANOS = 1e-6;
@@ -63,30 +63,47 @@ final class StrategyChooser {
     }
 
     Strategy chooseCheapest() {
-        // An assumed selectivity or key count is no reason to give up routing by key.
-        boolean requiresKeyedState = getStatistics().sampledRowCount() == 0
-                && findObstacle(Strategy.KEY).isEmpty();
-        return Collections.min(estimateCosts().entrySet(), Comparator.comparingDouble(cost -> switch (cost.getKey()) {
-                    case KEY, TWO_PHASE -> cost.getValue();
-                    case TIME, SINGLE ->
-                        requiresKeyedState ? Double.POSITIVE_INFINITY : cost.getValue() * UNSHARED_STATE_PENALTY;
-                }))
+        SortedMap<Strategy, Double> totals = estimateTotals(reduceContext());
+        return Collections.min(
+                        totals.entrySet(),
+                        Comparator.comparingLong(total ->
+                                Math.round(total.getValue() * getPenalty(total.getKey()) / COST_RESOLUTION_NANOS)))
                 .getKey();
     }
 
     /** Returns, for each applicable strategy, the nanoseconds per event that it adds to the busiest task. */
     SortedMap<Strategy, Double> estimateCosts() {
-        PlanningContext reduced =
-                context.withRunning(RepresentativeQueries.selectRelated(context.running(), segment.input()));
+        PlanningContext reduced = reduceContext();
         double baseNanos = reduced.estimateNanosPerEvent();
-        SortedMap<Strategy, Double> costs = new TreeMap<>();
+        SortedMap<Strategy, Double> costs = estimateTotals(reduced);
+        costs.replaceAll((_, totalNanos) -> totalNanos - baseNanos);
+        return costs;
+    }
+
+    private PlanningContext reduceContext() {
+        return context.withRunning(RepresentativeQueries.selectRelated(context.running(), segment.input()));
+    }
+
+    private SortedMap<Strategy, Double> estimateTotals(PlanningContext reduced) {
+        SortedMap<Strategy, Double> totals = new TreeMap<>();
         for (Strategy strategy : Strategy.values()) {
             if (findObstacle(strategy).isEmpty()) {
-                double addedNanos =
-                        reduced.addQuery(createCandidate(plan, strategy)).estimateNanosPerEvent() - baseNanos;
-                costs.put(strategy, (double) Math.round(addedNanos / COST_RESOLUTION_NANOS) * COST_RESOLUTION_NANOS);
+                totals.put(
+                        strategy,
+                        reduced.addQuery(createCandidate(plan, strategy)).estimateNanosPerEvent());
             }
         }
-        return costs;
+        return totals;
+    }
+
+    private double getPenalty(Strategy strategy) {
+        if (strategy == Strategy.KEY || strategy == Strategy.TWO_PHASE) {
+            return 1;
+        }
+        // An assumed selectivity or key count is no reason to give up routing by key.
+        return getStatistics().sampledRowCount() == 0
+                        && findObstacle(Strategy.KEY).isEmpty()
+                ? Double.POSITIVE_INFINITY
+                : UNSHARED_STATE_PENALTY;
     }
 }

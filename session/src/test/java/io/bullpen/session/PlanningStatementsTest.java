@@ -23,7 +23,7 @@ class PlanningStatementsTest extends SessionFixture {
     void analyzesEmptyTopicAndSkipsReferenceTable() throws Exception {
         execute(CREATE_TRADES + ";" + CREATE_SYMBOLS);
 
-        assertThat(queryRows("ANALYZE")).containsExactly("trades|symbol|0|0|0|0|0|", "trades|ts|0|0|0|0|0|");
+        assertThat(queryRows("ANALYZE")).containsExactly("trades|symbol|0|0|NULL|0|0|", "trades|ts|0|0|NULL|0|0|");
         assertThat(queryRows("EXPLAIN SELECT symbol FROM trades")).anyMatch(line -> line.endsWith("(no statistics)"));
         assertFails("ANALYZE absent", SqlState.UNDEFINED_TABLE, "absent");
     }

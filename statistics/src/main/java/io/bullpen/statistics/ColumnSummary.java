@@ -11,16 +11,18 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a sample shows about one column.
  *
+ * @param distinctCount null if the sample sets no bound on it
  * @param frequentValues the most frequent values that repeat, most frequent first
  * @param partitionCorrelation 0 if a row's partition says nothing about its value, and 1 if either determines the other
  */
 public record ColumnSummary(
         Column column,
-        long distinctCount,
+        @Nullable Long distinctCount,
         double nullShare,
         List<FrequentValue> frequentValues,
         double partitionCorrelation) {
@@ -49,8 +51,10 @@ public record ColumnSummary(
                 .count();
         FrequencyProfile profile =
                 new FrequencyProfile(columns.hashRows(List.of(new ColumnReference(column.name(), column.type()))));
-        double distinctCount = sample.distinctCounts()
-                .getOrDefault(index, profile.estimateDistinctCount(Double.POSITIVE_INFINITY) - Long.signum(nullCount));
+        Optional<Double> distinctCount = Optional.ofNullable(
+                        sample.distinctCounts().get(index))
+                .or(() ->
+                        Optional.ofNullable(profile.estimateTotalCount()).map(count -> count - Long.signum(nullCount)));
         List<FrequentValue> frequentValues = counts.entrySet().stream()
                 .filter(entry -> entry.getValue() > Math.max(1, MIN_FREQUENT_SHARE * rowCount))
                 .sorted(Map.Entry.<Object, Long>comparingByValue().reversed())
@@ -59,7 +63,7 @@ public record ColumnSummary(
                 .toList();
         return new ColumnSummary(
                 column,
-                Math.round(distinctCount),
+                distinctCount.map(Math::round).orElse(null),
                 nullCount / rowCount,
                 frequentValues,
                 measureCorrelation(sample.rows(), index));

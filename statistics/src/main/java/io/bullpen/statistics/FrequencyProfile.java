@@ -3,9 +3,12 @@ package io.bullpen.statistics;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Predicts distinct counts from how many values of a sample occur once, twice, and so on. */
 final class FrequencyProfile {
+    private static final double MIN_SCALE = 1e-6;
+
     private final SortedMap<Integer, Integer> valueCountsByFrequency = new TreeMap<>();
     private final int sampleSize;
     private final int seenCount;
@@ -26,9 +29,17 @@ final class FrequencyProfile {
                 .sum();
     }
 
-    /** Returns the expected number of distinct values among {@code rowCount} rows, which may be infinite. */
+    /** Returns the expected number of distinct values among {@code rowCount} rows. */
     double estimateDistinctCount(double rowCount) {
         return rowCount < sampleSize ? interpolateCount(rowCount) : extrapolateCount(rowCount);
+    }
+
+    /** Returns the Chao1 lower estimate of all distinct values, or null if no sampled value repeats. */
+    @Nullable
+    Double estimateTotalCount() {
+        return seenCount == sampleSize
+                ? null
+                : seenCount + countValues(1) * (countValues(1) - 1) / (2 * (countValues(2) + 1));
     }
 
     private double interpolateCount(double rowCount) {
@@ -38,13 +49,20 @@ final class FrequencyProfile {
                 .sum();
     }
 
-    /** New values appear at the rate of the singletons, and run out at the Chao1 estimate, which is low for a long tail. */
+    /**
+     * Fits a gamma distribution of value frequencies to the values seen once, twice and three times. New values then run
+     * out exponentially if all are equally frequent, and keep appearing by a power law if there is a long tail.
+     */
     private double extrapolateCount(double rowCount) {
-        double singletonCount = valueCountsByFrequency.getOrDefault(1, 0);
-        double unseenCount =
-                singletonCount * (singletonCount - 1) / (2 * (valueCountsByFrequency.getOrDefault(2, 0) + 1));
-        return unseenCount <= 0
-                ? seenCount
-                : seenCount - unseenCount * Math.expm1((1 - rowCount / sampleSize) * singletonCount / unseenCount);
+        double secondRatio = 2 * (countValues(2) + 1) / (countValues(1) + 1);
+        double thirdRatio = 3 * countValues(3) / (countValues(2) + 1);
+        double scale = Math.clamp(thirdRatio - secondRatio, MIN_SCALE, 1);
+        double shape = secondRatio / scale - 1;
+        double logGrowth = Math.log1p(scale * (rowCount / sampleSize - 1));
+        return seenCount + countValues(1) / scale * (shape == 0 ? logGrowth : -Math.expm1(-shape * logGrowth) / shape);
+    }
+
+    private double countValues(int frequency) {
+        return valueCountsByFrequency.getOrDefault(frequency, 0);
     }
 }

@@ -9,11 +9,10 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.state.VectorCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Samples the rows of one reader. A row that is not sampled costs one decrement. The gaps are random, so that a periodic
@@ -27,7 +26,8 @@ public final class RowSampler {
     private final int targetCount;
     private final SplittableRandom random;
     private final DistinctStringCounter distinctStrings;
-    private final List<SampledRow> rows = new ArrayList<>();
+    private final List<byte[]> rows = new ArrayList<>();
+    private final ByteWriter scratch = new ByteWriter();
 
     /** The rows since the last report, including those that {@link #remainingGap} has yet to skip. */
     private long scheduledCount = 1;
@@ -53,7 +53,8 @@ public final class RowSampler {
         long rowCount = scheduledCount - remainingGap;
         Optional<SampleReport> report = rows.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new SampleReport(rowCount, rows.size(), encodeRows(), distinctStrings.encodeSketches()));
+                : Optional.of(
+                        new SampleReport(rowCount, rows.size(), concatenateRows(), distinctStrings.encodeSketches()));
         rows.clear();
         meanGap = Math.max(1, rowCount / targetCount);
         scheduledCount = 0;
@@ -62,7 +63,7 @@ public final class RowSampler {
     }
 
     private void sampleRow(Vector[] columns, int row, long sequence) {
-        rows.add(SampledRow.copyRow(columns, table.columns().size(), row, sequence));
+        rows.add(encodeRow(columns, row, sequence));
         distinctStrings.addNewStrings(columns);
         if (rows.size() == 2 * targetCount) {
             rows.removeIf(_ -> random.nextBoolean());
@@ -76,33 +77,40 @@ public final class RowSampler {
         scheduledCount += remainingGap;
     }
 
-    private ByteSlice encodeRows() {
-        ByteWriter target = new ByteWriter();
-        int[] indexes = IntStream.range(0, rows.size()).toArray();
+    private byte[] encodeRow(Vector[] columns, int row, long sequence) {
+        scratch.setLength(0);
+        int[] selection = {row};
         for (int index = 0; index < table.columns().size(); index++) {
-            VectorCodec.writeRows(target, SampledRow.extractColumn(rows, table, index), indexes, rows.size());
+            int start = scratch.getLength();
+            VectorCodec.writeRows(scratch, columns[index], selection, 1);
+            if (scratch.getLength() - start > SampledRow.MAX_STRING_LENGTH) {
+                scratch.setLength(start);
+                Vector prefix = Vector.of(
+                        SqlType.VARCHAR, Collections.singletonList(SampledRow.copyValue(columns[index], row)));
+                VectorCodec.writeRows(scratch, prefix, new int[] {0}, 1);
+            }
         }
-        VectorCodec.writeRows(
-                target,
-                Vector.of(
-                        SqlType.BIGINT, rows.stream().map(SampledRow::sequence).toList()),
-                indexes,
-                rows.size());
-        return ByteSlice.of(target.toSlice().copyBytes());
+        scratch.writeVarint(sequence);
+        return scratch.toSlice().copyBytes();
+    }
+
+    private ByteSlice concatenateRows() {
+        scratch.setLength(0);
+        rows.forEach(row -> scratch.writeBytes(row, 0, row.length));
+        return ByteSlice.of(scratch.toSlice().copyBytes());
     }
 
     static List<SampledRow> decodeRows(StreamTable table, SampleReport report) {
-        ByteReader source = new ByteReader(report.columns());
-        Vector[] columns = Stream.concat(table.columns().stream().map(Column::type), Stream.of(SqlType.BIGINT))
-                .map(Vector::new)
-                .toArray(Vector[]::new);
-        for (Vector column : columns) {
-            VectorCodec.readRows(source, column, report.sampledCount());
+        ByteReader source = new ByteReader(report.rows());
+        Vector[] columns =
+                table.columns().stream().map(Column::type).map(Vector::new).toArray(Vector[]::new);
+        List<SampledRow> decoded = new ArrayList<>();
+        while (decoded.size() < report.sampledCount()) {
+            for (Vector column : columns) {
+                VectorCodec.readRows(source, column, 1);
+            }
+            decoded.add(SampledRow.copyRow(columns, source.readVarint()));
         }
-        int columnCount = table.columns().size();
-        return IntStream.range(0, report.sampledCount())
-                .mapToObj(row -> SampledRow.copyRow(
-                        columns, columnCount, row, columns[columnCount].getWords()[row]))
-                .toList();
+        return decoded;
     }
 }

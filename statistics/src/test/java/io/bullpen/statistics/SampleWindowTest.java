@@ -51,6 +51,16 @@ class SampleWindowTest {
     }
 
     @Test
+    void truncatesLongStrings() {
+        SampleReport report = first.readSecond(10, _ -> "x".repeat(100_000));
+        window.addReport(report);
+        window.closeInterval();
+
+        assertThat(report.rows().length()).isLessThan(3000);
+        assertThat(window.listFrequentValues(0, 0.5)).containsExactly(new KeySplit.SplitKey("x".repeat(256), 1));
+    }
+
+    @Test
     void countsDistinctStringsThatAreNotSampled() {
         window.addReport(first.readSecond(100_000, row -> "k" + row % 30_000));
         window.addReport(second.readSecond(100_000, row -> "k" + (20_000 + row % 30_000)));

@@ -20,6 +20,7 @@ import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,17 @@ class SampledPlanningTest {
                                     random.longs(rowCount, 0, 50_000).distinct().count(),
                             withinPercentage(10));
         }
+    }
+
+    @Test
+    void predictsDistinctCountOfLongTail() {
+        long[] values = random.doubles(200_000)
+                .mapToLong(exponent -> (long) Math.pow(1e6, exponent))
+                .toArray();
+        FrequencyProfile profile = new FrequencyProfile(Arrays.copyOf(values, StreamSample.TARGET_ROW_COUNT));
+
+        assertThat(profile.estimateDistinctCount(values.length))
+                .isCloseTo((double) Arrays.stream(values).distinct().count(), withinPercentage(15));
     }
 
     private StreamStatistics sampleStream(int rowsPerSecond, IntUnaryOperator drawKeyInPartition) {

@@ -116,10 +116,18 @@ public final class RowEstimator {
         if (routing == null) {
             return input;
         }
-        double share = describeKeys(input.sample(), routing.keys()).busiestOwnerShare();
+        KeyDistribution distribution = describeKeys(input.sample(), routing.keys());
+        if (input.groups() != null) {
+            // A frequent key has no more aggregates than any other key that occurs in every task.
+            double keyCount = distribution
+                    .keyCount()
+                    .applyAsDouble(input.sample().getSourceShare()
+                            * countEvents(input.groups().spanNanos()));
+            return input.moveRows(1 / Math.clamp(keyCount, 1, statistics.taskCount()));
+        }
+        double share = distribution.busiestOwnerShare();
         // A greater imbalance lasts only until a plan version splits the frequent keys.
-        boolean splittable =
-                input.groups() == null && !routing.keys().isEmpty() && sourceColumns.containsAll(routing.keys());
+        boolean splittable = !routing.keys().isEmpty() && sourceColumns.containsAll(routing.keys());
         return input.moveRows(
                 splittable ? Math.min(share, KeySplitChooser.MIN_LOAD_TO_SPLIT / statistics.taskCount()) : share);
     }

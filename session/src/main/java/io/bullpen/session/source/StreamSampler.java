@@ -59,7 +59,7 @@ public record StreamSampler(StatisticsStore store, LogService log, InstantSource
         Vector[] columns = TopicScanner.createColumns(stream);
         TopicScanner.Visitor visitor = (partition, offset, kind, _) -> {
             if (kind == RecordClassifier.Kind.ROW) {
-                rows.add(SampledRow.copyRow(columns, columns.length, 0, Position.toSequence(partition, offset)));
+                rows.add(SampledRow.copyRow(columns, Position.toSequence(partition, offset)));
             }
         };
         CompletableFuture<?> scan = CompletableFuture.completedFuture(null);
