@@ -24,5 +24,10 @@
       <artifactId>bullpen-reference</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

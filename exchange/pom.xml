@@ -26,5 +26,10 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

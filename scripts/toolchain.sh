@@ -83,12 +83,27 @@ require_system_command() {
     DEBIAN_FRONTEND=noninteractive apt-get install --yes -qq --no-install-recommends "$1"
 }
 
+# Prints the JVM options for a command line. A node in the foreground is assumed to have the machine to itself.
+list_java_options() {
+    [[ " $* " != *" --help "* ]] || return 0
+    case ${1:-} in
+        worker)
+            # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size.
+            echo -XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch \
+                -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
+                "-XX:ErgoHeapSizeLimit=$(($(getconf _NPROCESSORS_ONLN) + 2))g"
+            [[ ! -d /sys/kernel/mm/transparent_hugepage ]] || echo -XX:+UseTransparentHugePages
+            ;;
+        coordinator | broker) echo -XX:+ExitOnOutOfMemoryError ;;
+    esac
+}
+
 # Replaces this process by the command-line interface whose jars are in the directory $1.
 run_bullpen() {
     local library_directory=$1
     shift
-    # shellcheck disable=SC2086 # BULLPEN_JAVA_OPTIONS is a list of words.
+    # shellcheck disable=SC2046,SC2086 # The options are lists of words.
     exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-        ${BULLPEN_JAVA_OPTIONS:-} -Dbullpen.home="$BULLPEN_HOME" --class-path "$library_directory/*" \
-        io.bullpen.cli.BullpenCommand "$@"
+        $(list_java_options "$@") ${BULLPEN_JAVA_OPTIONS:-} -Dbullpen.home="$BULLPEN_HOME" \
+        --class-path "$library_directory/*" io.bullpen.cli.BullpenCommand "$@"
 }

@@ -1,0 +1,54 @@
+package io.bullpen.cluster.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.task.TaskId;
+import io.bullpen.dataflow.task.TaskMessage;
+import io.bullpen.simulation.Fuzzer;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class NodeCodecFuzzTest {
+    @Test
+    void decodesOrRejectsMutatedMessages() throws Exception {
+        TaskId task = new TaskId(1, 2, 3);
+        ByteSlice rows = ByteSlice.ofUtf8("rows");
+        Stream<NodeMessage> messages = Stream.of(
+                new NodeMessage.TaskEnvelope(task, 4, new TaskMessage.StageInput(5, 6, rows)),
+                new NodeMessage.TaskEnvelope(
+                        task, 4, new TaskMessage.SinkInput(5, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))),
+                new NodeMessage.HoldRequest(task, 9, true, "coordinator:1"),
+                new NodeMessage.Heartbeat(
+                        new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),
+                        9,
+                        false,
+                        List.of(),
+                        List.of(new NodeMessage.GenerationFailure(1, 2, "failed", false, List.of("peer:3")))));
+
+        new Fuzzer(20_000, 16 << 20)
+                .runTarget(messages.map(NodeCodecFuzzTest::encodeMessage).toList(), NodeCodecFuzzTest::checkRoundTrip);
+    }
+
+    private static boolean checkRoundTrip(byte[] input) {
+        NodeMessage message;
+        try {
+            message = NodeCodec.decodeMessage(ByteSlice.of(input));
+        } catch (RuntimeException _) {
+            return false;
+        }
+        byte[] canonical = encodeMessage(message);
+        assertThat(encodeMessage(NodeCodec.decodeMessage(ByteSlice.of(canonical))))
+                .isEqualTo(canonical);
+        return true;
+    }
+
+    private static byte[] encodeMessage(NodeMessage message) {
+        var output = new ByteArrayOutputStream();
+        NodeCodec.encodeMessage(message).forEach(part -> output.write(part.array(), part.offset(), part.length()));
+        return output.toByteArray();
+    }
+}
