@@ -3,6 +3,7 @@ package io.bullpen.simulation;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.Transport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +24,12 @@ public final class SimulatedNetwork {
     private static final class Link {
         long lastArrivalMicros;
         long cutUntilMillis;
+        long messageCount;
+        long byteCount;
     }
+
+    /** What one process has sent to another. */
+    public record Traffic(String sender, String receiver, long messageCount, long byteCount) {}
 
     public SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
@@ -36,6 +42,19 @@ public final class SimulatedNetwork {
 
     public void cutLink(String sender, String receiver, long durationMillis) {
         getLink(sender, receiver).cutUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Returns the traffic of each link that has had any since the previous call. */
+    public List<Traffic> takeTraffic() {
+        List<Traffic> traffic = new ArrayList<>();
+        links.forEach((addresses, link) -> {
+            if (link.messageCount > 0) {
+                traffic.add(new Traffic(addresses.getFirst(), addresses.getLast(), link.messageCount, link.byteCount));
+            }
+            link.messageCount = 0;
+            link.byteCount = 0;
+        });
+        return traffic;
     }
 
     private Link getLink(String sender, String receiver) {
@@ -74,6 +93,8 @@ public final class SimulatedNetwork {
             }
             ByteWriter message = new ByteWriter();
             parts.forEach(part -> message.writeBytes(part.array(), part.offset(), part.length()));
+            link.messageCount++;
+            link.byteCount += message.getLength();
             link.lastArrivalMicros = Math.max(link.lastArrivalMicros, simulator.drawTimeMicros(MAX_DELAY_MILLIS));
             receiver.process.scheduleAt(
                     link.lastArrivalMicros,

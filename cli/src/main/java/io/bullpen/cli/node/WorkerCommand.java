@@ -40,7 +40,8 @@ public final class WorkerCommand implements Callable<Integer> {
             names = "--step-interval",
             paramLabel = "DURATION",
             defaultValue = "100ms",
-            description = "The least time between steps. A longer one costs latency and saves CPU.")
+            description =
+                    "The least time between steps, or 1 ms per task if that is more. A longer one costs latency and saves CPU.")
     private Duration stepInterval = Duration.ZERO;
 
     @Option(

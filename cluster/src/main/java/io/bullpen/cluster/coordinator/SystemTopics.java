@@ -15,9 +15,17 @@ public final class SystemTopics {
     private SystemTopics() {}
 
     public static CompletableFuture<Void> createClusterTopics(LogService log, Namespace namespace) {
-        // Recovery reads the whole position topic, and the broker compacts only closed segments.
-        Map<String, String> compacted =
-                Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0.1");
+        // Recovery reads the whole position topic, and the broker compacts only closed segments. Each
+        // transaction leaves a marker, which compaction keeps for delete.retention.ms: one day by default.
+        Map<String, String> compacted = Map.of(
+                "cleanup.policy",
+                "compact",
+                "segment.bytes",
+                "1048576",
+                "min.cleanable.dirty.ratio",
+                "0.1",
+                "delete.retention.ms",
+                "60000");
         Map<String, String> shortLived =
                 Map.of("cleanup.policy", "delete", "segment.bytes", "1048576", "retention.ms", "3600000");
         return CompletableFuture.allOf(

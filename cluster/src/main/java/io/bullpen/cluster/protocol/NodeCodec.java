@@ -8,6 +8,7 @@ import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.task.TaskId;
 import io.bullpen.dataflow.task.TaskMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * control:     | 0 | JSON |
  * stage input: | 1 | dataflow | generation | receiver | sender | step | stage | rows |
  * sink input:  | 2 | dataflow | generation | receiver | sender | step | n | n x (query, output, rows, bytes) | records |
+ * counts:      | 3 (sent) or 4 (expected) | dataflow | generation | receiver | sender | step | stage | count per task |
  * </pre>
  */
 public final class NodeCodec {
@@ -25,6 +27,8 @@ public final class NodeCodec {
     private static final int CONTROL = 0;
     private static final int STAGE_INPUT = 1;
     private static final int SINK_INPUT = 2;
+    private static final int SENT_COUNTS = 3;
+    private static final int EXPECTED_COUNTS = 4;
 
     private NodeCodec() {}
 
@@ -37,6 +41,16 @@ public final class NodeCodec {
             }
             case NodeMessage.TaskEnvelope(TaskId receiver, int sender, TaskMessage.SinkInput input) ->
                 encodeChunks(writeHeader(SINK_INPUT, receiver, sender, input.step()), input.chunks());
+            case NodeMessage.TaskEnvelope(TaskId receiver, int sender, TaskMessage.SentCounts counts) ->
+                encodeCounts(
+                        writeHeader(SENT_COUNTS, receiver, sender, counts.step()),
+                        counts.stage(),
+                        counts.countsByReceiver());
+            case NodeMessage.TaskEnvelope(TaskId receiver, int sender, TaskMessage.ExpectedCounts counts) ->
+                encodeCounts(
+                        writeHeader(EXPECTED_COUNTS, receiver, sender, counts.step()),
+                        counts.stage(),
+                        counts.countsByReceiver());
             default -> List.of(ByteSlice.of(new byte[] {CONTROL}), JSON.encodeValue(message));
         };
     }
@@ -55,6 +69,9 @@ public final class NodeCodec {
             case STAGE_INPUT ->
                 new TaskMessage.StageInput(step, source.readVarintAsInt(), source.readBytes(source.getRemaining()));
             case SINK_INPUT -> new TaskMessage.SinkInput(step, decodeChunks(source));
+            case SENT_COUNTS -> new TaskMessage.SentCounts(step, source.readVarintAsInt(), decodeCounts(source));
+            case EXPECTED_COUNTS ->
+                new TaskMessage.ExpectedCounts(step, source.readVarintAsInt(), decodeCounts(source));
             default -> throw new IllegalArgumentException("unknown message kind " + kind);
         };
         return new NodeMessage.TaskEnvelope(receiver, sender, message);
@@ -69,6 +86,23 @@ public final class NodeCodec {
         header.writeVarint(sender);
         header.writeVarint(step);
         return header;
+    }
+
+    private static List<ByteSlice> encodeCounts(ByteWriter header, int stage, int[] counts) {
+        header.writeVarint(stage);
+        for (int count : counts) {
+            header.writeVarint(count);
+        }
+        return List.of(header.toSlice());
+    }
+
+    private static int[] decodeCounts(ByteReader source) {
+        int[] counts = new int[source.getRemaining()];
+        int taskCount = 0;
+        while (source.getRemaining() > 0) {
+            counts[taskCount++] = source.readVarintAsInt();
+        }
+        return Arrays.copyOf(counts, taskCount);
     }
 
     private static List<ByteSlice> encodeChunks(ByteWriter header, List<TaskGraph.OutputChunk> chunks) {

@@ -23,7 +23,11 @@ final class Sequencer {
     /** A stage cannot be preempted, so a catch-up dataflow takes shorter steps than the primary that it delays. */
     private static final int CATCH_UP_BUDGET_DIVISOR = 4;
 
+    /** A step costs a task up to one message per task and stage, so this keeps its message rate constant. */
+    private static final int STEP_MILLIS_PER_TASK = 1;
+
     private final TaskContext context;
+    private final int intervalMillis;
     private final CheckpointCollector checkpoints;
 
     private final NavigableSet<Position> committedPositions = new TreeSet<>();
@@ -50,6 +54,8 @@ final class Sequencer {
     Sequencer(TaskContext context, CheckpointCollector checkpoints) {
         this.context = context;
         this.checkpoints = checkpoints;
+        intervalMillis =
+                Math.max(context.getSettings().stepIntervalMillis(), context.getTaskCount() * STEP_MILLIS_PER_TASK);
         rowBudget = new RowBudget(context.getSettings());
         lastEnd = context.getCheckpoint().position();
         nextStepMillis = context.scope().getElapsedMillis();
@@ -59,7 +65,7 @@ final class Sequencer {
     void start() {
 
         // A checkpoint can become due while no task has anything to report.
-        context.scope().schedulePeriodically(context.getSettings().stepIntervalMillis(), this::tryStartStep);
+        context.scope().schedulePeriodically(intervalMillis, this::tryStartStep);
     }
 
     void onCatalog(Catalog newCatalog) {
@@ -154,7 +160,6 @@ final class Sequencer {
                 rowBudget.startStep(lastStep, full), context.dataflow().primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
         context.announceMessage(
                 new TaskMessage.StepStart(lastStep, end, catalog.version(), checkpoint, planChange, nextRowBudget));
-        int intervalMillis = context.getSettings().stepIntervalMillis();
         nextStepMillis = context.scope().getElapsedMillis() + intervalMillis;
         context.scope().schedule(intervalMillis, this::tryStartStep);
     }

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -45,6 +47,10 @@ public final class NettyTransport implements Transport {
     private final String ownAddress;
     private final Map<String, OutboundLink> outboundLinks = new ConcurrentHashMap<>();
     private final Map<Long, InboundLink> inboundLinks = new ConcurrentHashMap<>();
+    /** Hundreds of TLS handshakes on an event loop would delay its heartbeats by seconds. */
+    private final ExecutorService handshakeExecutor =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("handshake", true));
+
     private volatile @Nullable Listener listener;
 
     /**
@@ -113,7 +119,8 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void close() {
-        var termination = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        var termination =
+                eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(_ -> handshakeExecutor.shutdown());
         for (var loop : eventLoops) {
             if (loop.inEventLoop()) {
                 return;
@@ -136,7 +143,7 @@ public final class NettyTransport implements Transport {
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .handler(createInitializer(Credentials::createClientEngine, () -> handler));
-        return new OutboundLink(address, settings, loop, connector, getListener());
+        return new OutboundLink(address, settings, outboundLinks::size, loop, connector, getListener());
     }
 
     /** Builds the pipeline of every connection, in both directions. */
@@ -147,7 +154,10 @@ public final class NettyTransport implements Transport {
             protected void initChannel(Channel channel) {
                 Credentials credentials = settings.credentials();
                 if (credentials != null) {
-                    channel.pipeline().addLast(new SslHandler(engineFactory.apply(credentials)));
+                    SslHandler tls = new SslHandler(engineFactory.apply(credentials), handshakeExecutor);
+                    // Both ends of a connection have timeouts of their own.
+                    tls.setHandshakeTimeoutMillis(0);
+                    channel.pipeline().addLast(tls);
                 }
                 channel.pipeline().addLast(handler.get());
             }

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int MAX_WRITE_BYTES = 256 << 10;
     private static final ByteSlice PING_FRAME = encodeLength(Protocol.PING);
 
+    /** A new generation opens all links at once, so a TLS handshake may wait behind hundreds of others at the peer. */
+    private static final int HANDSHAKE_INTERVALS = 9 * TransportSettings.PINGS_PER_TIMEOUT;
+
     private final TransportSettings settings;
+    private final IntSupplier linkCount;
     private final EventLoop loop;
     private final Consumer<String> failureHandler;
     private final Deque<ByteSlice> queue = new ArrayDeque<>();
@@ -36,7 +41,12 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Creates a connection that calls {@code failureHandler} at most once, with the reason. */
     OutboundConnection(
-            ByteSlice handshake, TransportSettings settings, EventLoop loop, Consumer<String> failureHandler) {
+            ByteSlice handshake,
+            TransportSettings settings,
+            IntSupplier linkCount,
+            EventLoop loop,
+            Consumer<String> failureHandler) {
+        this.linkCount = linkCount;
         this.settings = settings;
         this.loop = loop;
         this.failureHandler = failureHandler;
@@ -71,6 +81,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             var _ = context.close();
         } else {
             channel = context.channel();
+            silentIntervalCount = settings.credentials() == null ? 0 : -HANDSHAKE_INTERVALS;
             scheduleWrite();
         }
     }
@@ -135,13 +146,14 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void scheduleLivenessCheck() {
-        var _ = loop.schedule(this::checkLiveness, settings.getPingIntervalNanos(), TimeUnit.NANOSECONDS);
+        long intervalNanos = settings.computePingIntervalNanos(linkCount.getAsInt());
+        var _ = loop.schedule(this::checkLiveness, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     private void checkLiveness() {
         if (++silentIntervalCount >= TransportSettings.PINGS_PER_TIMEOUT) {
-            failConnection(
-                    "the peer has not answered for " + settings.failureTimeout().toMillis() + " ms");
+            failConnection("the peer has not answered for at least "
+                    + settings.failureTimeout().toMillis() + " ms");
         } else if (!failed) {
             enqueueBytes(PING_FRAME);
             scheduleLivenessCheck();

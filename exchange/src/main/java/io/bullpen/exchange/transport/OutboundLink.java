@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class OutboundLink {
     private final String address;
     private final InetSocketAddress unresolvedAddress;
     private final TransportSettings settings;
+    private final IntSupplier linkCount;
     private final EventLoop loop;
     private final Function<ChannelHandler, Bootstrap> connector;
     private final Transport.Listener listener;
@@ -33,6 +35,7 @@ final class OutboundLink {
     OutboundLink(
             String address,
             TransportSettings settings,
+            IntSupplier linkCount,
             EventLoop loop,
             Function<ChannelHandler, Bootstrap> connector,
             Transport.Listener listener) {
@@ -44,6 +47,7 @@ final class OutboundLink {
                 address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
         this.address = address;
         this.settings = settings;
+        this.linkCount = linkCount;
         this.loop = loop;
         this.connector = connector;
         this.listener = listener;
@@ -66,7 +70,7 @@ final class OutboundLink {
                 .putLong(linkId)
                 .putLong(++connectionCount);
         OutboundConnection opened =
-                new OutboundConnection(ByteSlice.of(handshake.array()), settings, loop, this::reportFailure);
+                new OutboundConnection(ByteSlice.of(handshake.array()), settings, linkCount, loop, this::reportFailure);
         // Resolving a host name blocks, which would delay the other links of the event loop.
         var _ = CompletableFuture.supplyAsync(this::resolveAddress, Thread::startVirtualThread)
                 .thenAcceptAsync(resolved -> connectSocket(opened, resolved), loop);

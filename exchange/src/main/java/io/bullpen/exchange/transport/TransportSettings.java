@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port 0 for any free port
  * @param advertisedHost the name or address at which other nodes reach {@code port}
- * @param failureTimeout how long a peer may be silent before its link fails
+ * @param failureTimeout how long a peer may be silent before its link fails, on a node with up to 100 links
  * @param maxQueuedBytes the limit on the unsent bytes for one peer, and so on one message. Exceeding it fails the link.
  * @param credentials those for mutual TLS, or null for plain text
  */
@@ -22,6 +22,9 @@ public record TransportSettings(
         @Nullable Credentials credentials) {
     static final int PINGS_PER_TIMEOUT = 6;
 
+    private static final double LINKS_AT_FULL_PING_RATE = 100;
+    private static final double MAX_PING_SLOWDOWN = 10;
+
     /** Returns settings with a failure timeout of 3 seconds and a queue limit of 512 MiB. */
     public static TransportSettings of(
             String bindHost, int port, String advertisedHost, @Nullable Credentials credentials) {
@@ -30,5 +33,13 @@ public record TransportSettings(
 
     long getPingIntervalNanos() {
         return failureTimeout.toNanos() / PINGS_PER_TIMEOUT;
+    }
+
+    /**
+     * Lengthens the interval, and with it the timeout, so that the pings of a full mesh grow linearly with its nodes.
+     * Only a partial partition is then detected later, because the coordinator detects a failed node by its heartbeats.
+     */
+    long computePingIntervalNanos(int linkCount) {
+        return (long) (getPingIntervalNanos() * Math.clamp(linkCount / LINKS_AT_FULL_PING_RATE, 1, MAX_PING_SLOWDOWN));
     }
 }

@@ -130,6 +130,23 @@ class NettyTransportTest {
     }
 
     @Test
+    void sendsNoMorePingsOnThousandLinksThanOnHundred() {
+        TransportSettings settings = TransportSettings.of(HOST, 0, HOST, null);
+        assertThat(settings.computePingIntervalNanos(1)).isEqualTo(500_000_000);
+        assertThat(settings.computePingIntervalNanos(100)).isEqualTo(500_000_000);
+        assertThat(settings.computePingIntervalNanos(1000)).isEqualTo(5_000_000_000L);
+    }
+
+    @Test
+    void reportsPeerThatNeverCompletesTlsHandshake(@TempDir Path directory) throws IOException, InterruptedException {
+        Node sender = startNode(0, Duration.ofMillis(60), CredentialsGenerator.createDirectory(directory, List.of()));
+        try (ServerSocket server = new ServerSocket(0, 1, LOOPBACK)) {
+            sender.sendText(server.getLocalPort(), "");
+            assertThat(sender.failures.take()).isEqualTo(HOST + ":" + server.getLocalPort());
+        }
+    }
+
+    @Test
     void failsLinkWhenQueueLimitIsExceeded() throws IOException, InterruptedException {
         Node sender = startNode(0, LONG_TIMEOUT);
         ByteSlice part = ByteSlice.of(new byte[MAX_QUEUED_BYTES / 2]);
