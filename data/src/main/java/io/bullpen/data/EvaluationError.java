@@ -8,7 +8,9 @@ public enum EvaluationError {
     DIVISION_BY_ZERO("division by zero"),
     OVERFLOW("numeric overflow"),
     INVALID_CAST("invalid cast"),
-    INVALID_ARGUMENT("invalid function argument");
+    INVALID_ARGUMENT("invalid function argument"),
+    /** The error of a whole result row, never of an expression. */
+    RESULT_TOO_LARGE("result row too large");
 
     private final String reason;
 

@@ -41,6 +41,7 @@ final class TableParser {
             Duration.ofMinutes(1).toNanos();
     private static final long MAX_LATENESS_NANOS = Duration.ofDays(100).toNanos();
     private static final int MAX_COLUMN_COUNT = 1_000;
+    private static final int MAX_COLUMN_NAME_LENGTH = 128;
 
     private final TokenCursor cursor;
     private final Token name;
@@ -76,6 +77,11 @@ final class TableParser {
             throw column.createError(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a table has at most %d columns; declare only those that queries use".formatted(MAX_COLUMN_COUNT));
+        }
+        if (column.value().length() > MAX_COLUMN_NAME_LENGTH) {
+            throw column.createError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a column name has at most %d characters; shorten it".formatted(MAX_COLUMN_NAME_LENGTH));
         }
         if (column.value().startsWith("$")) {
             throw createDefinitionError(column, "column names that start with $ are reserved; rename the column");

@@ -155,6 +155,15 @@ class StatementParserTest {
         TestQueries.assertError(markedSql.replace("STREAM", STREAM), code, correction, TestQueries::parseScript);
     }
 
+    @Test
+    void refusesColumnNameAboveTheLengthLimit() {
+        TestQueries.assertError(
+                "CREATE TABLE x (^%s INT)".formatted("a".repeat(129)),
+                "54000",
+                "128 characters",
+                TestQueries::parseScript);
+    }
+
     private static void assertParsed(String sql, Statement expected) {
         assertThat(parseStatement(sql)).as(sql).isEqualTo(expected);
     }

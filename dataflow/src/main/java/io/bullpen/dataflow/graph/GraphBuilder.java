@@ -132,7 +132,9 @@ final class GraphBuilder {
             pathsByQuery.put(result.query().id(), path);
             profiler.addNode(node, input, () -> 0);
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
-            RowErrorListener listener = bindErrorListener(node, input, result.columns());
+            RowErrorListener listener = ResultSizeLimit.listStrings(result).isEmpty()
+                    ? bindErrorListener(node, input, result.columns())
+                    : ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()));
             SharedRecords.View shared = outputSharing.findView(node, input, result);
             input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, shared));
             return;

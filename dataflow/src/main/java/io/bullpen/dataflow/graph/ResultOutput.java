@@ -23,6 +23,8 @@ final class ResultOutput implements BatchConsumer {
     private final BoundColumns keys;
     private final BoundColumns columns;
     private final RowSelector errorFreeRows;
+    private final ResultSizeLimit sizeLimit;
+    private final RowErrorListener errorListener;
     private final BoundColumns routingKeys;
     private final Router router;
     private final RowEncoder encoder;
@@ -38,10 +40,12 @@ final class ResultOutput implements BatchConsumer {
             SharedRecords.@Nullable View shared) {
         this.shared = shared;
         this.buffers = buffers;
+        this.errorListener = errorListener;
         partitionCount = plan.query().partitionCount();
         keys = new BoundColumns(plan.keys(), input.getScope());
         columns = new BoundColumns(plan.columns(), input.getScope());
         errorFreeRows = new ErrorFreeSelector(plan.columns(), input.getScope(), errorListener);
+        sizeLimit = new ResultSizeLimit(plan, input.getScope());
         Routing routing = chooseRouting(plan, input.getLineage());
         routingKeys = new BoundColumns(routing.keys(), input.getScope());
         router = new Router(routing);
@@ -63,7 +67,8 @@ final class ResultOutput implements BatchConsumer {
             shared.appendRecords(rowCount, partitions, writers);
             return;
         }
-        RowSelector.Selection selection = errorFreeRows.selectRows(rowCount);
+        RowSelector.Selection selection =
+                sizeLimit.removeOversizedRows(errorFreeRows.selectRows(rowCount), rowCount, errorListener);
         int count = selection.count();
         int[] rows = selection.listRows(rowCount);
         assignPartitions(rows, count, rowCount);

@@ -20,6 +20,7 @@ final class SharedRecords {
     private final ExpressionScope scope;
     private final BoundColumns keys;
     private final BoundColumns columns;
+    private final ResultSizeLimit sizeLimit;
     private final RowEncoder encoder;
     private final Supplier<Boolean> errorFree;
     private final ByteWriter records = new ByteWriter();
@@ -33,6 +34,7 @@ final class SharedRecords {
         this.scope = scope;
         keys = new BoundColumns(plan.keys(), scope);
         columns = new BoundColumns(plan.columns(), scope);
+        sizeLimit = new ResultSizeLimit(plan, scope);
         encoder = ResultOutput.createEncoder(plan);
         errorFree = scope.cachePerBatch(this::beginBatch);
     }
@@ -50,7 +52,7 @@ final class SharedRecords {
         missingRows = IntArrays.grow(missingRows, rowCount, 0);
         Arrays.fill(startsByRow, 0, rowCount, NOT_ENCODED);
         records.setLength(0);
-        return !columns.hasErrors(rowCount);
+        return !columns.hasErrors(rowCount) && !sizeLimit.canBeExceeded();
     }
 
     private void encodeMissingRows(int[] rows, int count) {

@@ -1,9 +1,16 @@
 package io.bullpen.dataflow.graph;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Hashing;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.reference.ReferenceExecutor;
+import io.bullpen.sql.QueryTranslator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +65,30 @@ class ReferenceEquivalenceTest {
         for (int draw = 0; draw < 8; draw++) {
             checkTradeQueries(Path.of("src/test/resources/deferred-operators.sql"), seed * 8 + draw, 50);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void removesResultRowsAboveTheSizeLimit(int seed) throws IOException {
+        Random random = new Random(Hashing.mixWord(seed));
+        Workload workload =
+                new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/large-results.sql"), 10);
+        String venue = "é".repeat(StandingQuery.MAX_RESULT_STRING_BYTES / 2);
+        for (int offset = 4; offset < 8; offset++) {
+            workload.rows().get(offset).set(TradeWorkloads.VENUE_COLUMN, venue);
+            workload.rows().get(offset).set(TradeWorkloads.SIDE_COLUMN, offset < 6 ? null : "B");
+        }
+        LogicalPlan plan =
+                QueryTranslator.translateQuery(workload.queriesByName().get("plain"), List.of(workload.stream()));
+
+        ReferenceExecutor.Result result =
+                ReferenceExecutor.of(plan).executeRows(new Scenario(workload, random).getRows());
+
+        assertThat(result.errors())
+                .allMatch(removed -> removed.error() == EvaluationError.RESULT_TOO_LARGE)
+                .extracting(ReferenceExecutor.RowError::offset)
+                .containsExactlyInAnyOrder(6L, 7L);
+        checkWorkload(workload, random);
     }
 
     private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {

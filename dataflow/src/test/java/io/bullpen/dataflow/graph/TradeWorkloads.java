@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 final class TradeWorkloads {
     static final Path DIRECTORY = Path.of("..", "workloads");
     static final int SYMBOL_COLUMN = 1;
+    static final int VENUE_COLUMN = 4;
+    static final int SIDE_COLUMN = 5;
 
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final long START_NANOS = 1_800_000_050 * SECOND_NANOS;

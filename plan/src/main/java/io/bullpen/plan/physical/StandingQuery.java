@@ -25,6 +25,11 @@ public record StandingQuery(
     public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
+    /**
+     * The most UTF-8 bytes in the strings of a result row's key and columns together. JSON escapes expand a byte at most
+     * sixfold, so the record fits the 8 MiB of a result topic.
+     */
+    public static final int MAX_RESULT_STRING_BYTES = 1 << 20;
 
     public StandingQuery withStrategy(Strategy newStrategy) {
         return new StandingQuery(id, name, plan, startNanos, newStrategy, format, partitionCount, cohort);

@@ -7,9 +7,11 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
 import io.bullpen.reference.expression.Interpreter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -40,16 +42,29 @@ final class RowOperators {
         };
     }
 
-    /** Creates the last operator of a query, which removes the rows that have an error in a column. */
+    /** Creates the last operator of a query, which removes the rows that have an error in a column or are too large. */
     static RowOperator createResultCheck() {
         return (rows, _, output) -> rows.forEach(row -> {
             EvaluationError error = BoxedValues.findError(row.values());
-            if (error == null) {
-                output.addRow(row);
-            } else {
+            if (error != null) {
                 output.removeRow(row, error);
+            } else if (countStringBytes(row.key()) + countStringBytes(Arrays.asList(row.values()))
+                    > StandingQuery.MAX_RESULT_STRING_BYTES) {
+                output.removeRow(row, EvaluationError.RESULT_TOO_LARGE);
+            } else {
+                output.addRow(row);
             }
         });
+    }
+
+    private static long countStringBytes(List<@Nullable Object> values) {
+        long byteCount = 0;
+        for (Object value : values) {
+            if (value instanceof String text) {
+                byteCount += text.getBytes(StandardCharsets.UTF_8).length;
+            }
+        }
+        return byteCount;
     }
 
     static Interpreter createInterpreter(LogicalNode input) {

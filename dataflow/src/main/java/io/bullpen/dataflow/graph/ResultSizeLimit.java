@@ -1,0 +1,71 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.expression.RowSelector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Enforces {@link StandingQuery#MAX_RESULT_STRING_BYTES}. Kafka would refuse a larger record in every replay. */
+final class ResultSizeLimit {
+    private final BoundColumns strings;
+    private int[] keptRows = {};
+
+    ResultSizeLimit(PhysicalOperator.Output plan, InputBinder input) {
+        strings = new BoundColumns(listStrings(plan), input);
+    }
+
+    /** Returns the keys and columns that count toward the limit. */
+    static List<Expression> listStrings(PhysicalOperator.Output plan) {
+        return Stream.concat(plan.keys().stream(), plan.columns().stream())
+                .filter(column -> column.type().kind() == TypeKind.VARCHAR)
+                .toList();
+    }
+
+    /** Returns false if the dictionaries alone show that every row of the current batch is within the limit. */
+    boolean canBeExceeded() {
+        long maxBytes = 0;
+        for (Vector column : strings.readVectors()) {
+            maxBytes += column.getDictionary().getMaxLength();
+        }
+        return maxBytes > StandingQuery.MAX_RESULT_STRING_BYTES;
+    }
+
+    /** Returns the rows of {@code selection} that are within the limit, and reports the others. */
+    RowSelector.Selection removeOversizedRows(
+            RowSelector.Selection selection, int rowCount, RowErrorListener errorListener) {
+        if (!canBeExceeded()) {
+            return selection;
+        }
+        Vector[] columns = strings.readVectors();
+        int[] rows = selection.listRows(rowCount);
+        keptRows = IntArrays.grow(keptRows, rowCount, 0);
+        int keptCount = 0;
+        for (int i = 0; i < selection.count(); i++) {
+            if (countBytes(columns, rows[i]) > StandingQuery.MAX_RESULT_STRING_BYTES) {
+                errorListener.onRowError(rows[i], EvaluationError.RESULT_TOO_LARGE);
+            } else {
+                keptRows[keptCount++] = rows[i];
+            }
+        }
+        return new RowSelector.Selection(keptRows, keptCount);
+    }
+
+    private static long countBytes(Vector[] columns, int row) {
+        long byteCount = 0;
+        for (Vector column : columns) {
+            if (column.getMark(row) == Vector.PRESENT) {
+                byteCount += column.getDictionary().getLength((int) column.getWords()[row]);
+            }
+        }
+        return byteCount;
+    }
+}
