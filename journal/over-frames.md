@@ -53,6 +53,8 @@ The following ran once each, without the prefetch loop:
 | `10000 1 AVG DOUBLE` | 1,361 / 1,913 | 59 | 244 MB |
 | `10000 1 MAX DECIMAL` | 1,612 / 2,116 | 64 | 286 MB |
 
+Rings have since become narrower, and ROWS frames are summed by run: see `operator-speed.md`.
+
 ## What remains
 
 The main case (`10000 1 AVG DECIMAL`: 201 MB of state, 5.8 MB per delta) costs about three times its budget.
