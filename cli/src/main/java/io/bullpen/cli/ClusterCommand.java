@@ -48,6 +48,6 @@ final class ClusterCommand {
             String state = node.running() ? "running, pid " + node.pid() : "stopped";
             output.printf("%-15s%s%s%n", node.id(), state, node.leader() ? ", leader" : "");
         }
-        output.printf("%nSQL    psql %s%nKafka  %s%nHTTP   %s%n", status.sql(), status.kafka(), status.http());
+        output.printf("%nSQL    psql '%s'%nKafka  %s%nHTTP   %s%n", status.sql(), status.kafka(), status.http());
     }
 }

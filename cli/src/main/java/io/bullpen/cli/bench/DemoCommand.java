@@ -66,7 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
         try (TemporaryCluster cluster = new TemporaryCluster()) {
             output.println("Starting Kafka, a coordinator and workers. Ctrl-C stops them and deletes their data.");
             LocalStatus status = cluster.startNodes(topology);
-            output.printf("%n  SQL:    psql %s -c 'SHOW QUERIES'%n", status.sql());
+            output.printf("%n  SQL:    psql '%s' -c 'SHOW QUERIES'%n", status.sql());
             output.printf(
                     "  Kafka:  %s, topics bullpen.results.<query> (isolation.level=read_committed)%n%n",
                     status.kafka());
