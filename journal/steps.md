@@ -43,3 +43,23 @@ a failure restarts every task, because survivors cannot run ahead of a task that
   `standard.sql`. The budget starts at 1/32 of its maximum and follows the bytes that full steps produced.
 - **Equal timestamps.** A boundary is a (time, partition, offset) position, so a step can end inside a timestamp. A
   `RANGE` frame includes the later rows of its timestamp, so a plan with one takes whole timestamps.
+
+## Fan-in: a message per channel, or counts along a tree
+
+A stage must know that it has all of its input. At first every task sent every other task one message per stage, even an
+empty one (commit `38f932b`). Commit `4548b35` sends only messages with rows. It sums their counts up a tree of fan-out
+32 and announces the totals down it, and progress reports and step announcements use the same tree.
+
+The figures are counted from the protocol, for 64 readers, two exchanges and the sink. The two were not timed against
+each other.
+
+| Messages per step when no channel has rows | 4 tasks | 200 tasks | 1,000 tasks |
+| --- | --- | --- | --- |
+| One per channel | 36 | 92,336 | 2,061,936 |
+| Counts along the tree | 18 | 1,194 | 5,994 |
+
+The tree costs up to four more network hops per stage. In return, two workers need a connection only if they exchange
+rows or are neighbors in the tree.
+
+A link that reconnects can lose one announcement and deliver the next. The receiver would then merge two steps into one
+and commit without the rows that others sent for the first. A task therefore ignores an announcement out of sequence.
