@@ -10,9 +10,11 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowSelector;
 import io.bullpen.runtime.stateless.LookupJoinOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import java.util.ArrayList;
@@ -72,15 +74,15 @@ final class SampleColumns {
         var outerJoin = new PhysicalOperator.LookupJoin(join.table(), join.keys(), join.columnNames(), true);
         for (int batch = 0; batch < batches.size(); batch++) {
             ExpressionScope scope = createScope(batch);
-            LookupJoinOperator operator = new LookupJoinOperator(outerJoin, table, scope, _ -> {});
-            List<ColumnReader> readers =
-                    joined.stream().map(operator::bindOutput).toList();
+            Map<String, Vector> columns = batches.get(batch);
+            Map<String, ColumnReader> readers = new HashMap<>();
+            // The operator's vectors are valid only while it calls its consumer.
+            BatchConsumer copier =
+                    count -> readers.forEach((name, reader) -> columns.put(name, copyRows(reader.read(), count)));
+            LookupJoinOperator operator = new LookupJoinOperator(outerJoin, table, scope, copier);
+            joined.forEach(column -> readers.put(column.name(), operator.bindOutput(column)));
             scope.addConsumer(operator);
             scope.acceptBatch(getBatchSize(batch));
-            for (int index = 0; index < joined.size(); index++) {
-                batches.get(batch)
-                        .put(joined.get(index).name(), readers.get(index).read());
-            }
         }
         ColumnReference key = joined.get(join.table().primaryKeyIndexes().getFirst());
         BitSet rows = join.outer()
@@ -99,6 +101,12 @@ final class SampleColumns {
             System.arraycopy(batchHashes, 0, hashes, batch * Vector.BATCH_CAPACITY, getBatchSize(batch));
         }
         return hashes;
+    }
+
+    private static Vector copyRows(Vector source, int count) {
+        Vector copy = new Vector(source.getType());
+        copy.gather(source, RowSelector.Selection.listAllRows(), count);
+        return copy;
     }
 
     private Vector[] evaluateBatch(int batch, List<Expression> expressions) {
