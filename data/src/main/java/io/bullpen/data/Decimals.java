@@ -158,6 +158,23 @@ public final class Decimals {
         return new BigDecimal(new BigInteger(bytes), scale);
     }
 
+    /** Divides a sum that may exceed 128 bits: {@code carry} times 2^128, plus the signed {@code high} and {@code low}. */
+    public static void divideSum(long carry, long high, long low, int scale, long divisor, Vector target, int row) {
+        if (carry != 0) {
+            byte[] bytes = ByteBuffer.allocate(3 * Long.BYTES)
+                    .putLong(carry + (high >> 63))
+                    .putLong(high)
+                    .putLong(low)
+                    .array();
+            BigDecimal sum = new BigDecimal(new BigInteger(bytes), scale);
+            store(sum.divide(BigDecimal.valueOf(divisor), target.getType().scale(), RoundingMode.HALF_UP), target, row);
+        } else if (divisor == 1) {
+            rescale(high, low, scale, target, row);
+        } else {
+            divide(high, low, scale, 0, divisor, 0, target, row);
+        }
+    }
+
     /** Stores {@code value} as a value of the target's type. */
     public static void store(BigDecimal value, Vector target, int row) {
         BigInteger unscaled =

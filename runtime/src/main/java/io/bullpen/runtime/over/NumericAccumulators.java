@@ -8,10 +8,6 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.runtime.state.ExactMoments;
 import io.bullpen.runtime.state.ExactSum;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.RoundingMode;
-import java.nio.ByteBuffer;
 
 /** The accumulators whose state is a few numbers. */
 final class NumericAccumulators {
@@ -148,22 +144,7 @@ final class NumericAccumulators {
 
         @Override
         void writeQuotient(long divisor, Vector target, int row) {
-            if (top != high >> 63) {
-                byte[] bytes = ByteBuffer.allocate(3 * Long.BYTES)
-                        .putLong(top)
-                        .putLong(high)
-                        .putLong(low)
-                        .array();
-                BigDecimal sum = new BigDecimal(new BigInteger(bytes), scale);
-                Decimals.store(
-                        sum.divide(BigDecimal.valueOf(divisor), target.getType().scale(), RoundingMode.HALF_UP),
-                        target,
-                        row);
-            } else if (divisor == 1) {
-                Decimals.rescale(high, low, scale, target, row);
-            } else {
-                Decimals.divide(high, low, scale, 0, divisor, 0, target, row);
-            }
+            Decimals.divideSum(top - (high >> 63), high, low, scale, divisor, target, row);
         }
 
         @Override

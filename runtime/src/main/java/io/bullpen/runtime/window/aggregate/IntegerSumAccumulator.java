@@ -5,9 +5,6 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 
@@ -129,16 +126,8 @@ final class IntegerSumAccumulator implements Accumulator {
             long high = upper == null ? low >> 63 : upper.getHighWord(low);
             if (divisor == 0 || !hasValue(groups[row])) {
                 target.setMark(row, Vector.NULL);
-            } else if (upper != null && upper.getCarry(low) != 0) {
-                BigDecimal sum = new BigDecimal(upper.computeSum(low), scale);
-                Decimals.store(
-                        sum.divide(BigDecimal.valueOf(divisor), target.getType().scale(), RoundingMode.HALF_UP),
-                        target,
-                        row);
-            } else if (divisor == 1) {
-                Decimals.rescale(high, low, scale, target, row);
             } else {
-                Decimals.divide(high, low, scale, 0, divisor, 0, target, row);
+                Decimals.divideSum(upper == null ? 0 : upper.getCarry(low), high, low, scale, divisor, target, row);
             }
         }
     }
@@ -193,11 +182,6 @@ final class IntegerSumAccumulator implements Accumulator {
         /** Returns the multiple of 2^128 by which the whole sum differs from its low 128 bits, read as signed. */
         long getCarry(long lowWord) {
             return getHighWord(lowWord) > low ? high - 1 : high;
-        }
-
-        BigInteger computeSum(long lowWord) {
-            BigInteger upper = BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low));
-            return upper.shiftLeft(Long.SIZE).add(BigInteger.valueOf(lowWord));
         }
     }
 }
