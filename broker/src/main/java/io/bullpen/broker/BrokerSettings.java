@@ -1,9 +1,6 @@
 package io.bullpen.broker;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -44,20 +41,19 @@ public record BrokerSettings(
      */
     public static List<BrokerSettings> forLoopback(Path directory, int brokerCount) {
         String host = InetAddress.getLoopbackAddress().getHostAddress();
-        int[] ports = IntStream.generate(BrokerSettings::findFreePort)
-                .distinct()
-                .limit(2L * brokerCount)
-                .toArray();
+        // Concurrent processes search from different ports.
+        int minPort = 13_000 + 10 * (int) (ProcessHandle.current().pid() % 100);
+        int firstPort = LoopbackPorts.findFreeRange(minPort, 2 * brokerCount);
         List<String> quorum = IntStream.range(0, brokerCount)
-                .mapToObj(id -> id + "@" + host + ":" + ports[brokerCount + id])
+                .mapToObj(id -> id + "@" + host + ":" + (firstPort + brokerCount + id))
                 .toList();
         return IntStream.range(0, brokerCount)
                 .mapToObj(id -> new BrokerSettings(
                         id,
                         directory.resolve("broker-" + id),
                         host,
-                        ports[id],
-                        ports[brokerCount + id],
+                        firstPort + id,
+                        firstPort + brokerCount + id,
                         quorum,
                         false,
                         Map.of("controlled.shutdown.enable", "false")))
@@ -81,13 +77,5 @@ public record BrokerSettings(
                         .split(",", -1))
                 .map(String::strip)
                 .allMatch(entry -> entry.endsWith(":SASL_SSL") || (mutualTls && entry.endsWith(":SSL")));
-    }
-
-    private static int findFreePort() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException("no loopback port is free", e);
-        }
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.broker.LoopbackPorts;
 import io.bullpen.cli.local.LocalCluster;
 import io.bullpen.cli.local.LocalStatus;
 import java.io.IOException;
@@ -12,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Real broker, coordinator and worker processes in {@code directory}, and the client programs that tests run against them. */
 record ProcessCluster(Path directory) {
@@ -62,22 +62,11 @@ record ProcessCluster(Path directory) {
     static int findBasePort() {
         int start = Integer.getInteger("test.basePort", 11_200)
                 + (int) (ProcessHandle.current().pid() % 20) * PORT_COUNT;
-        return IntStream.iterate(start, port -> port + PORT_COUNT)
-                .filter(first -> IntStream.range(first, first + PORT_COUNT).allMatch(ProcessCluster::isPortFree))
-                .findFirst()
-                .orElseThrow();
+        return LoopbackPorts.findFreeRange(start, PORT_COUNT);
     }
 
     static ServerSocket bindPort(int port) throws IOException {
         return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-    }
-
-    private static boolean isPortFree(int port) {
-        try (var _ = bindPort(port)) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 
     /** A client program whose standard output and error go to files. */

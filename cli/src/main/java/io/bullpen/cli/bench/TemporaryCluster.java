@@ -2,6 +2,7 @@ package io.bullpen.cli.bench;
 
 import io.bullpen.benchmark.BenchmarkSettings;
 import io.bullpen.benchmark.Report;
+import io.bullpen.broker.LoopbackPorts;
 import io.bullpen.cli.CommandException;
 import io.bullpen.cli.TopologyOptions;
 import io.bullpen.cli.local.ClusterTopology;
@@ -9,20 +10,16 @@ import io.bullpen.cli.local.LocalCluster;
 import io.bullpen.cli.local.LocalStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A local cluster whose processes and data are removed when it is closed, or when this process is interrupted. */
 final class TemporaryCluster implements AutoCloseable {
     private static final long MIN_FREE_BYTES = 1L << 30;
     private static final int FIRST_BASE_PORT = 7500;
-    private static final int LAST_BASE_PORT = 9900;
     private static final int PORT_COUNT = 100;
 
     private final Path directory = Files.createTempDirectory("bullpen-");
@@ -33,7 +30,7 @@ final class TemporaryCluster implements AutoCloseable {
     }
 
     LocalStatus startNodes(TopologyOptions options) throws IOException, InterruptedException {
-        int basePort = options.findBasePort().orElseGet(TemporaryCluster::findFreeBasePort);
+        int basePort = options.findBasePort().orElseGet(() -> LoopbackPorts.findFreeRange(FIRST_BASE_PORT, PORT_COUNT));
         return cluster.startNodes(
                 options.applyTo(ClusterTopology.createTemporary(basePort)), LocalCluster.Lifetime.THIS_PROCESS);
     }
@@ -93,22 +90,6 @@ final class TemporaryCluster implements AutoCloseable {
                     Files.delete(path);
                 }
             }
-        }
-    }
-
-    private static int findFreeBasePort() {
-        return IntStream.iterate(FIRST_BASE_PORT, base -> base <= LAST_BASE_PORT, base -> base + PORT_COUNT)
-                .filter(base -> IntStream.range(base, base + PORT_COUNT).allMatch(TemporaryCluster::isPortFree))
-                .findFirst()
-                .orElseThrow(() -> new CommandException("no range of %d ports from %d is free; pass --base-port"
-                        .formatted(PORT_COUNT, FIRST_BASE_PORT)));
-    }
-
-    private static boolean isPortFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException _) {
-            return false;
         }
     }
 }

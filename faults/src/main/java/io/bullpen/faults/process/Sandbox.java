@@ -2,10 +2,9 @@ package io.bullpen.faults.process;
 
 import static io.bullpen.faults.process.SystemCommand.runCommand;
 
+import io.bullpen.broker.LoopbackPorts;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -70,7 +69,7 @@ final class Sandbox {
     int allocatePort(int basePort) {
         return IntStream.iterate(basePort, port -> port + 1)
                 .filter(ports::add)
-                .filter(Sandbox::isPortFree)
+                .filter(LoopbackPorts::isFree)
                 .findFirst()
                 .orElseThrow();
     }
@@ -104,13 +103,5 @@ final class Sandbox {
             Files.delete(filler);
             runCommand("mount -o remount,size=" + DISK_SIZE, directory);
         };
-    }
-
-    private static boolean isPortFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }
