@@ -7,7 +7,7 @@ alone. Together they took about 950 ns, and now take about 700. **The budget is 
 
 ## Method
 
-`GraphBenchmark` (module `benchmark`) runs the planned graphs of all tasks in one thread on generated trades, and reports
+`bullpen bench-graph` runs the planned graphs of all tasks in one thread on generated trades, and reports
 thread CPU time including Avro encoding. Its checksum of all results was the same before and after every change below.
 
 Both machines, AMD EPYC VMs with 8 and 32 cores, were overloaded by other work. One build took between 1,080 and 1,578 ns

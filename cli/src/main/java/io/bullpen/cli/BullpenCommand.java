@@ -3,6 +3,7 @@ package io.bullpen.cli;
 import io.bullpen.benchmark.BenchmarkException;
 import io.bullpen.cli.bench.BenchCommand;
 import io.bullpen.cli.bench.DemoCommand;
+import io.bullpen.cli.bench.GraphBenchCommand;
 import io.bullpen.cli.client.SqlCommand;
 import io.bullpen.cli.generate.GenerateCommand;
 import io.bullpen.cli.node.BrokerCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Command;
             SqlCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
+            GraphBenchCommand.class,
             VerifyCommand.class,
             AuditCommand.class,
             ReferenceCommand.class,

@@ -1,13 +1,10 @@
-package io.bullpen.benchmark.graph;
+package io.bullpen.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
-import picocli.CommandLine;
 
-class GraphBenchmarkTest {
+class GraphBenchCommandTest {
     @Test
     void checksumDependsOnTradesButNotOnTasksOrSteps() {
         String expected = runBenchmark("--tasks 1 --step-millis 100");
@@ -17,12 +14,10 @@ class GraphBenchmarkTest {
     }
 
     private static String runBenchmark(String options) {
-        StringWriter report = new StringWriter();
-        String common = "--workload ../workloads --queries basic.sql --rate 5000 --warm-up-seconds 1 --seconds 5 ";
-        assertThat(new CommandLine(new GraphBenchmark(new PrintWriter(report)))
-                        .execute((common + options).split(" ", -1)))
-                .isZero();
-        return report.toString()
+        String common =
+                "bench-graph --workload ../workloads --queries basic.sql --rate 5000 --warm-up-seconds 1 --seconds 5 ";
+        return CommandResult.runCommand((common + options).split(" ", -1))
+                .assertSuccess()
                 .lines()
                 .filter(line -> line.contains("checksum"))
                 .findFirst()

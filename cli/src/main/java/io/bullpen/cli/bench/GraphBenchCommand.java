@@ -1,0 +1,82 @@
+package io.bullpen.cli.bench;
+
+import io.bullpen.benchmark.graph.GraphBenchmark;
+import io.bullpen.cli.BullpenCommand;
+import io.bullpen.generator.options.Schedule;
+import io.bullpen.plan.table.DataFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "bench-graph",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        description = "Measure the operators alone, in one thread and without Kafka.")
+public final class GraphBenchCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    @Option(names = "--workload", description = "Directory with schema.sql and symbols.csv.")
+    private Path directory = BullpenCommand.getWorkloadDirectory();
+
+    @Option(names = "--queries", description = "Query file, relative to the workload.")
+    private Path queryFile = Path.of("standard.sql");
+
+    @Option(names = "--format", description = "Format of the results.")
+    private DataFormat format = DataFormat.AVRO;
+
+    @Option(names = "--symbols", description = "Number of symbols.")
+    private int symbolCount = 40_000;
+
+    @Option(names = "--hot-share", description = "Share of the most traded symbol, or 0 for its Zipf share.")
+    private double hotShare;
+
+    @Option(names = "--split-keys", description = "Split frequent symbols if the coordinator would.")
+    private boolean splitsKeys;
+
+    @Option(names = "--tasks", description = "Number of tasks.")
+    private int taskCount = 4;
+
+    @Option(names = "--rate", description = "Events per second of event time.")
+    private long rate = Schedule.DEFAULT_RATE;
+
+    @Option(names = "--step-millis", description = "Event time per step.")
+    private int stepMillis = 100;
+
+    @Option(names = "--warm-up-seconds", description = "Event time before the measurement.")
+    private int warmUpSeconds = 15;
+
+    @Option(names = "--seconds", description = "Measured event time.")
+    private int measuredSeconds = 60;
+
+    @Option(names = "--start-times", description = "Number of consecutive steps over which the queries start.")
+    private int startTimeCount = 1;
+
+    @Option(names = "--seed", description = "Seed of the trades.")
+    private long seed = 1;
+
+    @Override
+    public Integer call() throws IOException {
+        var settings = new GraphBenchmark.Settings(
+                directory,
+                queryFile,
+                format,
+                symbolCount,
+                hotShare,
+                splitsKeys,
+                taskCount,
+                rate,
+                stepMillis,
+                warmUpSeconds,
+                measuredSeconds,
+                startTimeCount,
+                seed);
+        new GraphBenchmark(settings).runWorkload(command.commandLine().getOut());
+        return 0;
+    }
+}
