@@ -42,10 +42,9 @@ public final class RowSampler {
         distinctStrings = new DistinctStringCounter(table);
     }
 
-    public void offerRow(Vector[] columns, int row, long sequence) {
-        if (--remainingGap == 0) {
-            sampleRow(columns, row, sequence);
-        }
+    /** Counts a row, and returns true if the caller must pass it to {@link #sampleRow}. It is separate so that it is always inlined. */
+    public boolean countRow() {
+        return --remainingGap == 0;
     }
 
     /** Returns the rows since the last call, unless none was sampled. */
@@ -62,7 +61,7 @@ public final class RowSampler {
         return report;
     }
 
-    private void sampleRow(Vector[] columns, int row, long sequence) {
+    public void sampleRow(Vector[] columns, int row, long sequence) {
         rows.add(encodeRow(columns, row, sequence));
         distinctStrings.addNewStrings(columns);
         if (rows.size() == 2 * targetCount) {

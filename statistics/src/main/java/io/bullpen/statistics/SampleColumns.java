@@ -11,10 +11,8 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.runtime.expression.RowSelector;
 import io.bullpen.runtime.stateless.LookupJoinOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import java.util.ArrayList;
@@ -31,6 +29,22 @@ final class SampleColumns {
 
     /** Each has the columns of up to {@link Vector#BATCH_CAPACITY} rows, by name. */
     private final List<Map<String, Vector>> batches = new ArrayList<>();
+
+    /** Keeps the columns of one batch, whose own vectors are valid only while its consumers run. */
+    private static final class VectorCopier implements BatchConsumer {
+        final List<ColumnReader> readers = new ArrayList<>();
+        final List<Vector> copies = new ArrayList<>();
+
+        @Override
+        public void acceptBatch(int rowCount) {
+            int[] rows = IntStream.range(0, rowCount).toArray();
+            for (ColumnReader reader : readers) {
+                Vector source = reader.read();
+                copies.add(new Vector(source.getType()));
+                copies.getLast().gather(source, rows, rowCount);
+            }
+        }
+    }
 
     SampleColumns(StreamSample sample) {
         rowCount = sample.rows().size();
@@ -74,15 +88,14 @@ final class SampleColumns {
         var outerJoin = new PhysicalOperator.LookupJoin(join.table(), join.keys(), join.columnNames(), true);
         for (int batch = 0; batch < batches.size(); batch++) {
             ExpressionScope scope = createScope(batch);
-            Map<String, Vector> columns = batches.get(batch);
-            Map<String, ColumnReader> readers = new HashMap<>();
-            // The operator's vectors are valid only while it calls its consumer.
-            BatchConsumer copier =
-                    count -> readers.forEach((name, reader) -> columns.put(name, copyRows(reader.read(), count)));
+            VectorCopier copier = new VectorCopier();
             LookupJoinOperator operator = new LookupJoinOperator(outerJoin, table, scope, copier);
-            joined.forEach(column -> readers.put(column.name(), operator.bindOutput(column)));
+            joined.forEach(column -> copier.readers.add(operator.bindOutput(column)));
             scope.addConsumer(operator);
             scope.acceptBatch(getBatchSize(batch));
+            for (int index = 0; index < joined.size(); index++) {
+                batches.get(batch).put(joined.get(index).name(), copier.copies.get(index));
+            }
         }
         ColumnReference key = joined.get(join.table().primaryKeyIndexes().getFirst());
         BitSet rows = join.outer()
@@ -103,17 +116,13 @@ final class SampleColumns {
         return hashes;
     }
 
-    private static Vector copyRows(Vector source, int count) {
-        Vector copy = new Vector(source.getType());
-        copy.gather(source, RowSelector.Selection.listAllRows(), count);
-        return copy;
-    }
-
     private Vector[] evaluateBatch(int batch, List<Expression> expressions) {
         ExpressionScope scope = createScope(batch);
-        BoundColumns columns = new BoundColumns(expressions, scope);
+        VectorCopier copier = new VectorCopier();
+        expressions.forEach(expression -> copier.readers.add(scope.bind(expression)));
+        scope.addConsumer(copier);
         scope.acceptBatch(getBatchSize(batch));
-        return columns.readVectors();
+        return copier.copies.toArray(Vector[]::new);
     }
 
     private ExpressionScope createScope(int batch) {

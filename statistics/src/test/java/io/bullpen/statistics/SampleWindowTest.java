@@ -97,7 +97,10 @@ class SampleWindowTest {
             for (int row = 0; row < rowCount; row++) {
                 columns[0].setObject(0, names.apply(row));
                 columns[2].setObject(0, startNanos + row * 1_000_000_000L / rowCount);
-                sampler.offerRow(columns, 0, sequence++);
+                if (sampler.countRow()) {
+                    sampler.sampleRow(columns, 0, sequence);
+                }
+                sequence++;
             }
             startNanos += 1_000_000_000L;
             return sampler.takeReport().orElseThrow();

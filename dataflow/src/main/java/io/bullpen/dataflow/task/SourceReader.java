@@ -203,7 +203,9 @@ final class SourceReader {
                 partition.raiseWatermark(Math.max(cappedNanos, Long.MIN_VALUE + latenessNanos) - latenessNanos);
                 long sequence = Position.toSequence(partition.getIndex(), record.getOffset());
                 if (!restored.isAbove(timeNanos, sequence)) {
-                    sampler.offerRow(chunk.getColumns(), chunk.getRowCount(), sequence);
+                    if (sampler.countRow()) {
+                        sampler.sampleRow(chunk.getColumns(), chunk.getRowCount(), sequence);
+                    }
                     buffer.acceptRow(timeNanos, sequence, record.getValueLength());
                     maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
                 }

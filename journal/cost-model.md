@@ -1,0 +1,90 @@
+# Statistics and the cost model
+
+## Problem
+
+`auto` chose by the shape of a query. Shape cannot tell whether keys repeat within a pane, whether a filter keeps a
+thousandth of the rows, or whether a key follows the source partitions. Those decide between the strategies.
+
+Unless stated otherwise, figures are thread CPU time from single runs on a shared 8-core AMD EPYC with a load average of
+30 to 50.
+
+## Decisions
+
+These were made by reasoning; the alternatives were not built.
+
+| question | options | choice |
+| --- | --- | --- |
+| What do readers collect? | Sketches of every value cost a hash per column and event, and say nothing about joins or correlated columns. | A row sample. The frequent-items sketch runs on the leader, over sampled rows. HyperLogLog sees only new dictionary entries. |
+| How is marginal cost found? | A formula per strategy would repeat every sharing rule. | Build the real plan with and without the query, and subtract. |
+| Which task is the busiest? | With a load per task, `single` looks free on a task that has slack, until a rescaling moves it. | Add the busiest share of every operator. |
+| Can a query switch alone? | An exchange stays while one query uses it, so no single switch removes it. | All windows with one routing switch together. |
+
+Not built: a parallelism between one task and all, and placing state by a subset of its key. Both would be permanent for
+a query. A two-phase window does aggregate after an existing exchange by part of its key, by rule and not by cost.
+
+## Calibration
+
+`GraphBenchmark --rate 1000000 --warm-up-seconds 10 --seconds 10`, one forced query at a time, before the operator changes
+of 8dedb28. Cells are ns per event in each stage, summed over tasks.
+
+| query | keys | tasks | `key` | `two-phase` | `time` |
+| --- | --- | --- | --- | --- | --- |
+| bars, 1 s | 100 | 4 | 17 + 21 | 12 + 1 | |
+| bars, 1 s | 40,000 | 4 | 31 + 53 | 53 + 13 | |
+| bars, 10 s | 40,000 | 4 | 28 + 47 | 50 + 6 | |
+| bars, 1 s | 40,000 | 16 | 43 + 54 | 77 + 20 | |
+| VWAP by sector | 40,000 | 4 | 27 + 17 | 24 + 1 | |
+| moving average | 100 | 4 | 20 + 99 | | 20 + 36 + 7 + 65 |
+| moving average | 40,000 | 4 | 30 + 107 | | 48 + 162 + 522 + 564 |
+
+The constants of `CostModel` were read from the differences between these rows, not fitted by regression. Decoding comes
+from `record-codecs.md`. The price of a filter, and how a stage divides into sorting, frames and encoding, are guesses.
+
+My first guesses had two clear errors. Handing a frame to a slice costs about 3,000 ns, where I had put 2,000. And I had
+taken sending to be independent of the task count, but it grew by 12 ns from 4 to 16 tasks.
+
+A later check, in a harness that was not kept, ran the strategies in turn, step by step, on another seed. Cells are ns per
+event on the busiest task, measured and (predicted). Checksums were equal within each row.
+
+| query | tasks | `auto` chose | `key` | `two-phase` | `time` | `single` |
+| --- | --- | --- | --- | --- | --- | --- |
+| moving average | 4 | `key` | 53 (41) | | 440 (537) | 165 (125) |
+| moving average | 16 | `key` | 19 (13) | | 146 (210) | 152 (123) |
+| bars | 16 | `two-phase` | 10.3 (6) | 8.4 (4) | | 77 (48) |
+| VWAP | 16 | `two-phase` | 11.0 (11) | 3.9 (1) | | 25 (27) |
+
+The model picked the cheapest each time, but its small prices were too low by a factor of up to four. These predictions
+precede the second fix below. The other planned cells timed out on the loaded machine.
+
+On real processes (`docs/planner.md`), `auto` reached 90% to 102% of the best forced rate, and 84% to 104% of the best
+events per CPU-second. That is weak evidence. `single` was the fastest in four of the six window cells, although its busiest
+task does several times the operator work. Probably one query at under 3.2 million events/s does not saturate a task, and
+compilation dominates such short runs; that was not profiled. Longer runs on more tasks are still needed.
+
+## What failed
+
+**A greedy choice ruined the main job** (396b298, fixed in c138c29). `time` and `single` had to beat the *marginal* cost of
+`key` by a factor of 1.2. With a sample, 50 of the 100 moving averages of `standard.sql` did, and left the shared exchange.
+The model's own price for the whole plan rose from 370 to 399 ns. Now the whole plan must become 1.1 times cheaper, and all
+100 keep `key`. No single-query comparison could have shown this.
+
+**Chao1 is too low for a long tail** (same commits). On a real cluster, `EXPLAIN ANALYZE` showed 0.19 partial aggregates per
+event against an estimate of 0.069. Chao1 gave 17,938 for 40,000 symbols, and HyperLogLog 40,731. Extrapolation now fits a
+gamma distribution, which tests hold within 10% for uniform keys and 15% for a long tail. It does not know where the tail
+ends, so it overestimates long panes. The same output showed a skew of 1.01 against 1.15: I had weighted aggregates by the
+frequency of their keys.
+
+**Costing all running queries was too slow.** It took `PlannerTest` to 99 s. The chooser now caches each query's first
+operator, and plans only the queries that the new one could share with. Queries 901 to 1,000 (`standard.sql`, repeated) take
+5.2 ms each. Pricing and revising all 300 took 130 ms in a first call, and a revision runs on the coordinator's thread.
+
+**The sampler missed its budget of 3 ns twice.** At 1,000,000 events/s on 4 tasks, five one-second intervals each:
+
+| version | ns per event | bytes per second, all tasks |
+| --- | --- | --- |
+| box each sampled row (the figure includes reading the timer) | 8.3 to 9.4 | 59,000 |
+| encode each sampled row at once | 4.2 to 5.7 | 95,000 |
+| count and sample in separate methods | 2.3 to 2.6 | 94,000 |
+
+I blamed the sampled rows, but the second version cost the same per event at twice the rate. The likely cause is that the
+compiler inlined the rare path into the counting method, which then was too large to inline.
