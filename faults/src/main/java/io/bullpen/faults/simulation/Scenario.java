@@ -3,7 +3,11 @@ package io.bullpen.faults.simulation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.ReplayMark;
 import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.reference.audit.AuditPeriod;
+import io.bullpen.reference.audit.AuditReport;
+import io.bullpen.reference.audit.Auditor;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
@@ -179,11 +183,23 @@ public final class Scenario {
                     Namespace.DEFAULT,
                     VerificationOptions.IN_MEMORY);
             if (report.differences().isEmpty()) {
+                checkRecordCounts();
                 return report;
             }
             if (2 * waitMillis > RECOVERY_TIMEOUT_MILLIS) {
                 throw new AssertionError(report.differences().getFirst());
             }
+        }
+    }
+
+    private void checkRecordCounts() {
+        Catalog catalog = readCatalog();
+        List<ReplayMark> checkpoints = simulator.awaitResult(Auditor.readCheckpoints(
+                cluster.getLog().connect(new SimulatedProcess(simulator)), Namespace.DEFAULT, catalog));
+        AuditReport report = Auditor.auditRecords(
+                new SimulatedStore(cluster.getLog()), Namespace.DEFAULT, catalog, checkpoints, AuditPeriod.UNBOUNDED);
+        if (report.partitions().stream().anyMatch(audit -> !audit.problems().isEmpty())) {
+            throw new AssertionError(report.formatText());
         }
     }
 

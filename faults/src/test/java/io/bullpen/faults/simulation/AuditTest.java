@@ -152,7 +152,7 @@ class AuditTest extends ClusterFixture {
     }
 
     private AuditReport runAudit(AuditPeriod period) {
-        // The audit waits for open transactions, which cannot end while it blocks the simulator.
+        // Lets the last commits and the last checkpoint complete.
         simulator.runFor(3000);
         return Auditor.auditRecords(store, Namespace.DEFAULT, getCatalog(), readCheckpoints(), period);
     }
