@@ -72,6 +72,7 @@ final class StepRunner {
         Step interval = new Step(announcedEnd, start.end(), start.checkpoint() || start.planChange());
         announcedSteps.addLast(new AnnouncedStep(start, interval, getPendingStep(start.step())));
         announcedEnd = start.end();
+        context.metrics().merge(TaskMetric.MAX_PENDING_STEPS, (long) pendingSteps.size(), Math::max);
         scheduleRun();
     }
 

@@ -22,6 +22,8 @@ public enum TaskMetric {
     LAST_COMMIT_MILLIS,
     /** Gauge: the longest time for which writing state has occupied the task. */
     MAX_SNAPSHOT_MILLIS,
+    /** Gauge: the most steps that have been in progress at once. */
+    MAX_PENDING_STEPS,
     /** Gauge: accepted rows in memory that wait for a step. */
     BUFFERED_BYTES,
     /** Gauge: accepted rows on disk that wait for a step. */

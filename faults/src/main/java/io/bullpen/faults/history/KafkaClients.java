@@ -28,7 +28,14 @@ public record KafkaClients(String bootstrapServers) {
                 "max.poll.records",
                 50_000,
                 "fetch.max.wait.ms",
-                100);
+                50,
+                "fetch.min.bytes",
+                1 << 20,
+                // A response that cannot be read within the request timeout would be requested again forever.
+                "fetch.max.bytes",
+                8 << 20,
+                "receive.buffer.bytes",
+                -1);
         return new KafkaConsumer<>(
                 buildProperties(properties), new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }

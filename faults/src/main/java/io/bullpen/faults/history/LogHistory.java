@@ -54,6 +54,8 @@ public final class LogHistory implements RecordStore {
                 .toList();
         return new Page(
                 records,
-                records.isEmpty() ? request.offset() : records.getLast().offset() + 1);
+                records.isEmpty()
+                        ? registerPartition(request.partition()).getEndOffset()
+                        : records.getLast().offset() + 1);
     }
 }

@@ -53,6 +53,11 @@ public final class PartitionHistory {
         }
     }
 
+    /** Includes trailing transaction markers, because a statement advances the watermark after them. */
+    synchronized void advanceEndOffset(long consumerPosition) {
+        endOffset = Math.max(endOffset, consumerPosition);
+    }
+
     synchronized long getEndOffset() {
         return endOffset;
     }

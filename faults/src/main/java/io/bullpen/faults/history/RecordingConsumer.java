@@ -31,7 +31,7 @@ public final class RecordingConsumer implements AutoCloseable {
     public RecordingConsumer(KafkaClients clients, LogHistory history) {
         this.history = history;
         consumer = clients.createConsumer();
-        loop = new ClientLoop("consumer", POLL_INTERVAL, this::pollRecords);
+        loop = new ClientLoop("consumer", Duration.ofMillis(2), this::pollRecords);
     }
 
     /** Reads, from offset 0, those of the first {@code partitionCount} partitions that it does not read yet. */
@@ -70,8 +70,7 @@ public final class RecordingConsumer implements AutoCloseable {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_INTERVAL);
         long arrivalMillis = System.currentTimeMillis();
         for (TopicPartition partition : records.partitions()) {
-            PartitionHistory target =
-                    history.registerPartition(new LogPartition(partition.topic(), partition.partition()));
+            PartitionHistory target = getHistory(partition);
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
                 target.appendRecord(
                         new CommittedRecord(record.offset(), record.timestamp(), record.key(), record.value(), null),
@@ -79,7 +78,14 @@ public final class RecordingConsumer implements AutoCloseable {
             }
             lastValues.put(partition, records.records(partition).getLast().value());
         }
-        records.nextOffsets().forEach((partition, next) -> positions.put(partition, next.offset()));
+        records.nextOffsets().forEach((partition, next) -> {
+            getHistory(partition).advanceEndOffset(next.offset());
+            positions.put(partition, next.offset());
+        });
+    }
+
+    private PartitionHistory getHistory(TopicPartition partition) {
+        return history.registerPartition(new LogPartition(partition.topic(), partition.partition()));
     }
 
     private void assignAddedPartitions() {

@@ -4,7 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.Auditor;
@@ -22,6 +24,7 @@ import java.util.random.RandomGenerator;
 /** One seeded run: a random cluster, feed, statements and faults, followed by a check of everything committed. */
 public final class Scenario {
     private static final int DURATION_MILLIS = 20_000;
+    private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
     private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
 
@@ -95,6 +98,7 @@ public final class Scenario {
         simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
 
         cluster.listNodes().forEach(cluster::restartNode);
+        checkStepCredits();
         advanceFinalWatermark();
         VerificationReport report = awaitCompleteOutput();
         Catalog catalog = readCatalog();
@@ -159,6 +163,19 @@ public final class Scenario {
             nodes.forEach(cluster::restartNode);
             log.setFailureProbability(0);
         });
+    }
+
+    private void checkStepCredits() {
+        for (TaskStatus task : cluster.findLeader()
+                .map(leader -> leader.getStatus().workers().stream()
+                        .flatMap(worker -> worker.tasks().stream())
+                        .toList())
+                .orElse(List.of())) {
+            long stepCount = task.metrics().getOrDefault(TaskMetric.MAX_PENDING_STEPS, 0L);
+            if (stepCount > STEP_CREDITS) {
+                throw new AssertionError("task %d had %d steps in progress".formatted(task.taskIndex(), stepCount));
+            }
+        }
     }
 
     private void advanceFinalWatermark() {

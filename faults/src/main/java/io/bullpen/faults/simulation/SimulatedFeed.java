@@ -20,7 +20,7 @@ final class SimulatedFeed {
     private final SimulatedLog log;
     private final RandomGenerator random;
     private final int timeResolutionMillis;
-    private final int recordsPerOutlier;
+    private final boolean sendsMostlyHeartbeats;
     private final List<Long> pausedUntilMillis = new ArrayList<>();
 
     SimulatedFeed(Simulator simulator, SimulatedLog log) {
@@ -28,7 +28,7 @@ final class SimulatedFeed {
         this.log = log;
         random = simulator.getRandom();
         timeResolutionMillis = random.nextBoolean() ? 1 : 500;
-        recordsPerOutlier = random.nextBoolean() ? 20 : 3;
+        sendsMostlyHeartbeats = random.nextInt(5) == 0;
         for (int count = random.nextInt(1, 6); count > 0; count--) {
             addPartition();
         }
@@ -54,14 +54,17 @@ final class SimulatedFeed {
         if (simulator.getElapsedMillis() < pausedUntilMillis.get(partition.index())) {
             return;
         }
+        boolean outlier = random.nextInt(sendsMostlyHeartbeats ? 3 : 20) == 0;
         long timeMillis = simulator.getEpochMillis()
-                - (random.nextInt(recordsPerOutlier) == 0 ? random.nextInt(-1000, 3000) : random.nextInt(300));
+                - (outlier ? random.nextInt(sendsMostlyHeartbeats ? 700 : -1000, 3000) : random.nextInt(300));
         Instant time = Instant.ofEpochMilli(timeMillis - timeMillis % timeResolutionMillis);
         int key = random.nextBoolean() ? 0 : random.nextInt(KEY_COUNT);
         String amount = random.nextInt(10) == 0 ? "null" : Integer.toString(random.nextInt(10));
         String row = "{\"name\":\"k" + key + "\",\"amount\":" + amount + ",\"event_time\":\"" + time + "\"}";
         // CREATE TABLE refuses a topic whose few records are mostly invalid.
-        switch (random.nextInt(simulator.getElapsedMillis() < 2000 ? 1 : 0, 30)) {
+        int choice = random.nextInt(simulator.getElapsedMillis() < 2000 ? 1 : 0, 30);
+        // Only where heartbeats carry the watermark does a replay depend on the watermark in the checkpoint.
+        switch (sendsMostlyHeartbeats && !outlier && random.nextInt(10) > 0 ? 1 : choice) {
             case 0 -> log.appendRecord(partition, null, ByteSlice.ofUtf8(row.substring(1)), Map.of());
             case 1 ->
                 log.appendRecord(
