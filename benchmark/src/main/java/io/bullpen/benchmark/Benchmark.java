@@ -89,7 +89,9 @@ public record Benchmark(
         all.put("layout", feed.destination().layout().toString());
         all.put("source_partitions", feed.destination().partitionCount());
         all.put("source_compression", SOURCE_COMPRESSION);
-        all.put("symbols", feed.symbols().names().size());
+        if (feed.columns().isEmpty()) {
+            all.put("symbols", feed.symbols().names().size());
+        }
         all.put("seed", feed.seed());
         all.putAll(conditions);
         return all;

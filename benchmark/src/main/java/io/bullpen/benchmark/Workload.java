@@ -1,5 +1,7 @@
 package io.bullpen.benchmark;
 
+import io.bullpen.generator.options.ColumnModel;
+import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
@@ -64,6 +66,13 @@ public record Workload(
                 tableStatements,
                 referenceFiles,
                 readQueries(directory.resolve(queryFile), queryOptions));
+    }
+
+    /** Returns the distributions of the stream's columns, or an empty list if they are those of the trade feed. */
+    public List<ColumnModel> readColumnModels(Path directory) throws IOException {
+        return stream.columns().equals(TradeModel.COLUMNS)
+                ? List.of()
+                : ColumnModel.readModels(stream.columns(), directory);
     }
 
     private static List<String> readQueries(Path file, Map<String, String> overrides) throws IOException {

@@ -40,7 +40,7 @@ final class FeedShard {
         market = new Market(options, run.sampler(), run.getTimeNanos(0), partitions);
         queue = new DelayQueue(disorder.maxDelay());
         sender = new RecordSender(
-                options.destination(), appender, new TradeEncoder(options, run.sampler()), run.progress());
+                options.destination(), appender, FeedEncoder.create(options, run.sampler()), run.progress());
         bufferedWatermarks = new long[options.destination().partitionCount()];
         Arrays.fill(bufferedWatermarks, Long.MIN_VALUE);
         scheduledWatermarks = bufferedWatermarks.clone();

@@ -1,6 +1,7 @@
 package io.bullpen.generator;
 
 import io.bullpen.data.ByteWriter;
+import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
@@ -9,6 +10,7 @@ import io.bullpen.generator.options.Schedule;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Produces the records of a feed in memory and in event-time order, for measurements that involve no log. */
@@ -18,24 +20,37 @@ public final class MemoryFeed {
 
     private final DelayQueue queue = new DelayQueue(Duration.ZERO);
     private final Market market;
-    private final TradeEncoder encoder;
+    private final FeedEncoder encoder;
     private long tick;
 
-    public MemoryFeed(long seed, Schedule schedule, SymbolMix symbols, Destination destination, long startNanos) {
+    public MemoryFeed(
+            long seed,
+            Schedule schedule,
+            SymbolMix symbols,
+            List<ColumnModel> columns,
+            Destination destination,
+            long startNanos) {
         var options = new FeedOptions(
-                seed, schedule, symbols, TradeModel.DEFAULT, NO_DISORDER, destination, Parallelism.ofThreads(1));
+                seed,
+                schedule,
+                symbols,
+                TradeModel.DEFAULT,
+                NO_DISORDER,
+                destination,
+                Parallelism.ofThreads(1),
+                columns);
         var sampler = new TradeSampler(options);
         market = new Market(
                 options,
                 sampler,
                 startNanos,
                 IntStream.range(0, destination.partitionCount()).toArray());
-        encoder = new TradeEncoder(options, sampler);
+        encoder = FeedEncoder.create(options, sampler);
     }
 
     /** Appends the trades of the next millisecond to {@code targets}, by partition, as {@code EncodedRecords}. */
     public void writeMillisecond(ByteWriter[] targets) {
         market.createTrades(tick++, queue);
-        queue.drainTick(trades -> encoder.encodeTrades(trades, targets));
+        queue.drainTick(trades -> encoder.encodeEvents(trades, targets));
     }
 }

@@ -22,7 +22,7 @@ final class RecordSender {
 
     private final String topic;
     private final LogAppender appender;
-    private final TradeEncoder encoder;
+    private final FeedEncoder encoder;
     private final FeedProgress progress;
     private final ByteWriter[] buffers;
     private final int[] bufferedCounts;
@@ -30,7 +30,7 @@ final class RecordSender {
     private long inFlightBytes;
     private long bufferedTradeCount;
 
-    RecordSender(Destination destination, LogAppender appender, TradeEncoder encoder, FeedProgress progress) {
+    RecordSender(Destination destination, LogAppender appender, FeedEncoder encoder, FeedProgress progress) {
         this.appender = appender;
         this.encoder = encoder;
         this.progress = progress;
@@ -46,7 +46,7 @@ final class RecordSender {
     }
 
     void bufferTrades(TradeList trades) {
-        encoder.encodeTrades(trades, buffers);
+        encoder.encodeEvents(trades, buffers);
         bufferedTradeCount += trades.size();
         for (int i = 0; i < trades.size(); i++) {
             bufferedCounts[trades.getPartition(i)]++;

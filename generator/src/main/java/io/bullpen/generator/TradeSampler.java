@@ -1,6 +1,5 @@
 package io.bullpen.generator;
 
-import io.bullpen.data.Hashing;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
@@ -102,7 +101,7 @@ final class TradeSampler {
     }
 
     private long drawBits(Property property, long index) {
-        return Hashing.mixWord(Hashing.mixWord(index) + streamSeeds[property.ordinal()]);
+        return RandomStreams.drawBits(streamSeeds[property.ordinal()], index);
     }
 
     private long drawBelow(Property property, long index, long bound) {
@@ -110,7 +109,7 @@ final class TradeSampler {
     }
 
     private double drawFraction(Property property, long index) {
-        return (drawBits(property, index) >>> (Long.SIZE - Double.PRECISION)) * 0x1p-53;
+        return RandomStreams.drawFraction(streamSeeds[property.ordinal()], index);
     }
 
     private static <T> AliasTable createTable(List<T> choices, ToDoubleFunction<T> weight) {

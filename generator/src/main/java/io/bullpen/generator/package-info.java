@@ -2,7 +2,7 @@
  * The synthetic trade feed. The records of each partition, and their order, are a pure function of the options.
  *
  * <pre>
- * Market --trades of one tick--> DelayQueue --trades due--> TradeEncoder --bytes--> LogAppender
+ * Market --trades of one tick--> DelayQueue --trades due--> FeedEncoder --bytes--> LogAppender
  *  every trade of the feed        only those of the shard's partitions, driven by FeedShard
  * </pre>
  *

@@ -10,6 +10,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.formats.RowDecoder;
 import io.bullpen.generator.options.Disorder;
+import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import java.math.BigDecimal;
@@ -27,11 +28,10 @@ import java.util.function.LongSupplier;
 /** Decodes and keeps what any number of threads append in Avro. */
 final class RecordingAppender implements LogAppender {
     private final SortedMap<Integer, List<Entry>> entries = new TreeMap<>();
-    private final Vector[] columns = TradeEncoder.COLUMNS.stream()
-            .map(column -> new Vector(column.type()))
-            .toArray(Vector[]::new);
+    private final Vector[] columns =
+            TradeModel.COLUMNS.stream().map(column -> new Vector(column.type())).toArray(Vector[]::new);
     private final RowDecoder decoder = RowDecoder.create(new StreamTable(
-            "trades", TradeEncoder.COLUMNS, 6, 0, "trades", DataFormat.AVRO, null, null, null, new TreeMap<>()));
+            "trades", TradeModel.COLUMNS, 6, 0, "trades", DataFormat.AVRO, null, null, null, new TreeMap<>()));
     private final LongSupplier clockNanos;
 
     RecordingAppender(LongSupplier clockNanos) {

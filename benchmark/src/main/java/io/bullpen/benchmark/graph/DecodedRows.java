@@ -38,7 +38,8 @@ final class DecodedRows implements TaskGraph.SourceRows {
         ByteReader source = new ByteReader(records);
         while (source.getRemaining() > 0) {
             ByteReader keyAndValue = new ByteReader(source.readBytes(source.readInt()));
-            keyAndValue.readSlice();
+            int keyLength = Math.max(0, (int) keyAndValue.readVarint());
+            keyAndValue.readBytes(keyLength);
             decodeRow(partition, keyAndValue.readSlice());
         }
     }

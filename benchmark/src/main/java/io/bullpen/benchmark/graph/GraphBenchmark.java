@@ -4,6 +4,7 @@ import io.bullpen.benchmark.Workload;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.generator.MemoryFeed;
+import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.generator.options.SymbolMix;
@@ -53,15 +54,24 @@ public final class GraphBenchmark {
 
     /** Runs every step, and prints the report to {@code out}. */
     public void runWorkload(PrintWriter out) throws IOException {
+        Workload files =
+                Workload.readDirectory(settings.directory(), settings.queryFile(), Map.of("format", "avro"), Map.of());
+        List<ColumnModel> columns = files.readColumnModels(settings.directory());
+        if (settings.splitsKeys() && !columns.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "--split-keys needs the trades table; omit it for " + settings.directory());
+        }
         PlannedWorkload workload = PlannedWorkload.planQueries(
-                Workload.readDirectory(settings.directory(), settings.queryFile(), Map.of("format", "avro"), Map.of()),
+                files,
                 settings.format(),
                 id -> toTimeNanos((long) (id % settings.startTimeCount()) * settings.stepMillis()));
         PlanChoices choices = settings.splitsKeys()
-                ? FeedSample.chooseSplits(workload.stream(), createFeed(settings.seed() + 1), settings.taskCount())
+                ? FeedSample.chooseSplits(
+                        workload.stream(), createFeed(columns, settings.seed() + 1), settings.taskCount())
                 : PlanChoices.NONE;
         GraphTasks tasks = new GraphTasks(workload, choices, settings.taskCount(), toTimeNanos(0));
-        runSteps(workload, tasks).printReport(out, (double) settings.rate() * settings.measuredSeconds());
+        runSteps(workload, tasks, createFeed(columns, settings.seed()))
+                .printReport(out, (double) settings.rate() * settings.measuredSeconds());
         MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
         memory.gc();
         out.printf(
@@ -75,20 +85,24 @@ public final class GraphBenchmark {
         return Duration.ofSeconds(settings.warmUpSeconds()).plusSeconds(settings.measuredSeconds());
     }
 
-    private MemoryFeed createFeed(long feedSeed) throws IOException {
+    private SymbolMix readSymbols() throws IOException {
         List<String> names = SymbolMix.resizeNames(
                 SymbolMix.readNames(settings.directory().resolve("symbols.csv")), settings.symbolCount());
-        SymbolMix symbols = new SymbolMix(names, SymbolMix.DEFAULT_ZIPF_EXPONENT, settings.hotShare(), Duration.ZERO);
+        return new SymbolMix(names, SymbolMix.DEFAULT_ZIPF_EXPONENT, settings.hotShare(), Duration.ZERO);
+    }
+
+    private MemoryFeed createFeed(List<ColumnModel> columns, long feedSeed) throws IOException {
+        SymbolMix symbols = columns.isEmpty() ? readSymbols() : SymbolMix.UNUSED;
         return new MemoryFeed(
                 feedSeed,
                 Schedule.ofPreloaded(settings.rate(), getDuration()),
                 symbols,
+                columns,
                 Destination.DEFAULT,
                 toTimeNanos(0));
     }
 
-    private GraphTotals runSteps(PlannedWorkload workload, GraphTasks tasks) throws IOException {
-        MemoryFeed feed = createFeed(settings.seed());
+    private GraphTotals runSteps(PlannedWorkload workload, GraphTasks tasks, MemoryFeed feed) {
         ByteWriter[] partitions = Stream.generate(ByteWriter::new)
                 .limit(Destination.DEFAULT.partitionCount())
                 .toArray(ByteWriter[]::new);

@@ -12,6 +12,7 @@ import io.bullpen.cli.client.SqlConnections;
 import io.bullpen.cli.generate.FeedArguments;
 import io.bullpen.cli.local.ClusterTopology;
 import io.bullpen.cli.local.LocalCluster;
+import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
@@ -149,7 +150,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private BenchmarkSettings readSettings() throws IOException {
-        FeedOptions feed = feedArguments.buildOptions(Parallelism.ofThreads(generatorThreadCount), workloadDirectory);
+        List<ColumnModel> columns = Workload.readDirectory(workloadDirectory, queryFile, Map.of(), Map.of())
+                .readColumnModels(workloadDirectory);
+        FeedOptions feed =
+                feedArguments.buildOptions(Parallelism.ofThreads(generatorThreadCount), workloadDirectory, columns);
         Destination destination = feed.destination();
         Map<String, String> streamOptions = new TreeMap<>(Map.of(
                 "topic",

@@ -21,7 +21,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command = CommandSpec.create();
 
-    @Option(names = "--workload", description = "Directory with schema.sql and symbols.csv.")
+    @Option(names = "--workload", description = "Directory with schema.sql and its CSV files.")
     private Path directory = BullpenCommand.getWorkloadDirectory();
 
     @Option(names = "--queries", description = "Query file, relative to the workload.")

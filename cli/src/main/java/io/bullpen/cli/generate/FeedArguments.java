@@ -1,13 +1,16 @@
 package io.bullpen.cli.generate;
 
+import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Parallelism;
+import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.plan.table.DataFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -42,8 +45,9 @@ public final class FeedArguments {
     @Mixin
     private TradeOptions trades = new TradeOptions();
 
-    /** {@code workloadDirectory} holds the default list of symbols. */
-    public FeedOptions buildOptions(Parallelism parallelism, Path workloadDirectory) throws IOException {
+    /** {@code workloadDirectory} holds the default list of symbols. {@code columns} is empty for trades. */
+    public FeedOptions buildOptions(Parallelism parallelism, Path workloadDirectory, List<ColumnModel> columns)
+            throws IOException {
         Destination destination = new Destination(
                 topic,
                 partitionCount,
@@ -54,10 +58,11 @@ public final class FeedArguments {
         return new FeedOptions(
                 seed,
                 schedule.buildSchedule(),
-                trades.readSymbols(workloadDirectory),
+                columns.isEmpty() ? trades.readSymbols(workloadDirectory) : SymbolMix.UNUSED,
                 trades.buildModel(),
                 schedule.buildDisorder(),
                 destination,
-                parallelism);
+                parallelism,
+                columns);
     }
 }

@@ -7,6 +7,7 @@ import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Parallelism;
 import io.bullpen.kafka.KafkaLogService;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -46,7 +47,9 @@ public final class GenerateCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         FeedOptions options = feed.buildOptions(
-                new Parallelism(instanceIndex, instanceCount, threadCount), BullpenCommand.getWorkloadDirectory());
+                new Parallelism(instanceIndex, instanceCount, threadCount),
+                BullpenCommand.getWorkloadDirectory(),
+                List.of());
         try (KafkaLogService log = kafka.connectLog(Map.of("compression.type", "lz4"))) {
             Generator.createTopic(log, options.destination(), Map.of());
             try (Generator generator = Generator.start(options, log::openAppender)) {

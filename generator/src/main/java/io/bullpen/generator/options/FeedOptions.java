@@ -1,6 +1,12 @@
 package io.bullpen.generator.options;
 
-/** Everything that determines a feed. Instances of one feed differ only in {@code parallelism}. */
+import java.util.List;
+
+/**
+ * Everything that determines a feed. Instances of one feed differ only in {@code parallelism}.
+ *
+ * @param columns the columns that replace those of a trade, or an empty list for trades
+ */
 public record FeedOptions(
         long seed,
         Schedule schedule,
@@ -8,8 +14,25 @@ public record FeedOptions(
         TradeModel trades,
         Disorder disorder,
         Destination destination,
-        Parallelism parallelism) {
+        Parallelism parallelism,
+        List<ColumnModel> columns) {
+    public FeedOptions(
+            long seed,
+            Schedule schedule,
+            SymbolMix symbols,
+            TradeModel trades,
+            Disorder disorder,
+            Destination destination,
+            Parallelism parallelism) {
+        this(seed, schedule, symbols, trades, disorder, destination, parallelism, List.of());
+    }
+
     public FeedOptions {
+        columns = List.copyOf(columns);
+        if (!columns.isEmpty() && destination.layout() != Layout.SCATTERED) {
+            throw new IllegalArgumentException("The layout %s needs the columns of the trades table; use scattered"
+                    .formatted(destination.layout()));
+        }
         Ranges.checkRange("instance count", parallelism.instanceCount(), 1, destination.partitionCount());
         if (parallelism.instanceCount() > 1 && schedule.start() == null) {
             throw new IllegalArgumentException(

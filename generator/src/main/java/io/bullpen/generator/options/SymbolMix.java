@@ -24,6 +24,9 @@ public record SymbolMix(List<String> names, double zipfExponent, double hotShare
 
     private static final int MAX_SYMBOL_COUNT = 10_000_000;
 
+    /** For a feed whose rows have no symbol. */
+    public static final SymbolMix UNUSED = of(List.of("unused"));
+
     public SymbolMix {
         names = List.copyOf(names);
         Ranges.checkRange("symbol count", names.size(), 1, MAX_SYMBOL_COUNT);

@@ -1,10 +1,21 @@
 package io.bullpen.generator.options;
 
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The distributions of a trade's columns. Weights are relative to the sum of their list. */
 public record TradeModel(Prices prices, List<Quantities> quantities, List<Label> venues, List<Label> sides) {
+    public static final List<Column> COLUMNS = List.of(
+            new Column("trade_id", SqlType.BIGINT, false),
+            new Column("symbol", SqlType.VARCHAR, false),
+            new Column("price", SqlType.ofDecimal(18, 4), false),
+            new Column("quantity", SqlType.BIGINT, false),
+            new Column("venue", SqlType.VARCHAR, false),
+            new Column("side", SqlType.VARCHAR, true),
+            new Column("trade_time", SqlType.ofTimestamp(6), false));
+
     public static final TradeModel DEFAULT = new TradeModel(
             new Prices(5, 500, 0.0002, 2),
             List.of(new Quantities(1, 99, 1, 55), new Quantities(1, 9, 100, 42), new Quantities(10, 100, 100, 3)),
