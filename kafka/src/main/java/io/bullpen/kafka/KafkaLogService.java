@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -176,19 +177,14 @@ public final class KafkaLogService implements LogService {
     @Override
     public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        KafkaFuture<Boolean> logAppendTime = admin.describeConfigs(List.of(resource))
+        KafkaFuture<Config> topicSettings = admin.describeConfigs(List.of(resource))
                 .all()
-                .thenApply(settings ->
-                        Objects.requireNonNull(settings.get(resource)).get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG))
-                .thenApply(setting -> setting.value().equals(TimestampType.LOG_APPEND_TIME.name));
+                .thenApply(settings -> Objects.requireNonNull(settings.get(resource)));
         return findTopic(topic)
                 .thenCombine(
-                        adaptOptional("read the settings of topic \"%s\"".formatted(topic), logAppendTime),
-                        (description, setting) ->
-                                description.flatMap(found -> setting.map(value -> new TopicDescription(
-                                        found.topicId().toString(),
-                                        found.partitions().size(),
-                                        value))));
+                        adaptOptional("read the settings of topic \"%s\"".formatted(topic), topicSettings),
+                        (description, settings) -> description.flatMap(found -> settings.map(values -> buildDescription(
+                                found.topicId().toString(), found.partitions().size(), values))));
     }
 
     @Override
@@ -245,6 +241,17 @@ public final class KafkaLogService implements LogService {
     public void close() {
         sessions.forEach(ClientSession::close);
         admin.close(Duration.ZERO);
+    }
+
+    private static TopicDescription buildDescription(String topicId, int partitionCount, Config settings) {
+        String timestampType =
+                settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG).value();
+        String cleanupPolicy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+        return new TopicDescription(
+                topicId,
+                partitionCount,
+                timestampType.equals(TimestampType.LOG_APPEND_TIME.name),
+                cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
     }
 
     private static CompressionType parseCompression(String name) {

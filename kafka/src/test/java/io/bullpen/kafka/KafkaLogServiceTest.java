@@ -92,6 +92,14 @@ class KafkaLogServiceTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"delete,false", "compact,true", "'delete,compact',true"})
+    void describesCompaction(String cleanupPolicy, boolean expected) {
+        String topic = "cleanup-" + cleanupPolicy.replace(',', '-');
+        log.createTopic(topic, 1, Map.of("cleanup.policy", cleanupPolicy)).join();
+        assertThat(log.describeTopic(topic).join().orElseThrow().compacted()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"none", "lz4"})
     void writesWhatTheStockConsumerReads(String codec) {
         LogPartition partition = cluster.createPartition("written-" + codec);

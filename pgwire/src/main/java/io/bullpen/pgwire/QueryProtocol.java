@@ -199,7 +199,10 @@ final class QueryProtocol implements AutoCloseable {
     private static <T> T findObject(Map<String, T> objects, String kind, String name) {
         T object = objects.get(name);
         if (object == null) {
-            throw new QueryException(SqlState.UNDEFINED_OBJECT, "%s \"%s\" does not exist".formatted(kind, name));
+            // The JDBC driver prepares a statement again when it receives 26000.
+            SqlState state =
+                    kind.equals(STATEMENT) ? SqlState.INVALID_SQL_STATEMENT_NAME : SqlState.INVALID_CURSOR_NAME;
+            throw new QueryException(state, "%s \"%s\" does not exist".formatted(kind, name));
         }
         return object;
     }

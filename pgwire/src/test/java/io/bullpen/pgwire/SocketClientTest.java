@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Scanner;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,18 @@ class SocketClientTest {
                             .array());
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
                     .contains("SFATAL", "C08P01");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"S, 26000", "P, 34000"})
+    void reportsUnknownStatementOrPortal(char kind, String expectedState) throws Exception {
+        try (Socket socket = openSession()) {
+            socket.getOutputStream().write('D');
+            sendBody(socket, kind + "missing\0");
+            Scanner response = new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1);
+
+            assertThat(response.findWithinHorizon("\0C\\w{5}\0", 0)).contains(expectedState);
         }
     }
 

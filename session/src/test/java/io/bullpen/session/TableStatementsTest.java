@@ -10,6 +10,17 @@ import org.junit.jupiter.api.Test;
 
 class TableStatementsTest extends SessionFixture {
     @Test
+    void refusesCompactedTopic() {
+        topics.ensureTopic("quotes", 1);
+        topics.markCompacted("quotes");
+        assertFails(
+                "CREATE TABLE quotes (t TIMESTAMP, WATERMARK FOR t AS t - INTERVAL '1' SECOND)"
+                        + " WITH ('topic' = 'quotes', 'format' = 'json')",
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cleanup.policy=delete");
+    }
+
+    @Test
     void recordsTopicAndCreatesSideOutputs() throws Exception {
         execute(CREATE_TRADES.replace("'json'", "'json', 'partitioned-by' = 'symbol'"));
 

@@ -31,7 +31,7 @@ public final class SimulatedLog {
     private double failureProbability;
     private long nextId;
 
-    private record Topic(String id, List<SimulatedPartition> partitions) {}
+    private record Topic(String id, List<SimulatedPartition> partitions, boolean compacted) {}
 
     public SimulatedLog(Simulator simulator) {
         this.simulator = simulator;
@@ -53,10 +53,16 @@ public final class SimulatedLog {
 
     /** Creates a topic, or adds partitions to it. */
     public void ensureTopic(String name, int partitionCount) {
-        Topic topic = topics.computeIfAbsent(name, _ -> new Topic("topic-" + nextId++, new ArrayList<>()));
+        Topic topic = topics.computeIfAbsent(
+                name, _ -> new Topic("topic-" + nextId++, new ArrayList<>(), /* compacted= */ false));
         while (topic.partitions().size() < partitionCount) {
             topic.partitions().add(new SimulatedPartition());
         }
+    }
+
+    /** Changes only the description of the topic: no record is removed. */
+    public void markCompacted(String name) {
+        topics.computeIfPresent(name, (_, topic) -> new Topic(topic.id(), topic.partitions(), /* compacted= */ true));
     }
 
     public void deleteTopic(String name) {
@@ -93,8 +99,8 @@ public final class SimulatedLog {
 
     Optional<TopicDescription> describeTopic(String name) {
         return Optional.ofNullable(topics.get(name))
-                .map(topic ->
-                        new TopicDescription(topic.id(), topic.partitions().size(), true));
+                .map(topic -> new TopicDescription(
+                        topic.id(), topic.partitions().size(), /* logAppendTime= */ true, topic.compacted()));
     }
 
     List<SimulatedPartition> getPartitions(String name) {

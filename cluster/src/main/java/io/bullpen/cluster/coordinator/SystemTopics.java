@@ -17,6 +17,7 @@ public final class SystemTopics {
     public static CompletableFuture<Void> createClusterTopics(LogService log, Namespace namespace) {
         // Recovery reads the whole position topic, and the broker compacts only closed segments. Each
         // transaction leaves a marker, which compaction keeps for delete.retention.ms: one day by default.
+        // A replica that is offline for longer can miss a marker and block all readers (journal/assumptions.md).
         Map<String, String> compacted = Map.of(
                 "cleanup.policy",
                 "compact",
@@ -25,7 +26,7 @@ public final class SystemTopics {
                 "min.cleanable.dirty.ratio",
                 "0.1",
                 "delete.retention.ms",
-                "60000");
+                "3600000");
         Map<String, String> shortLived =
                 Map.of("cleanup.policy", "delete", "segment.bytes", "1048576", "retention.ms", "3600000");
         return CompletableFuture.allOf(

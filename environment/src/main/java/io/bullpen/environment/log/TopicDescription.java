@@ -5,5 +5,6 @@ package io.bullpen.environment.log;
  *
  * @param id differs after the topic is deleted and created again
  * @param logAppendTime true if the broker assigns record timestamps
+ * @param compacted true if the broker removes a record when a later one has its key
  */
-public record TopicDescription(String id, int partitionCount, boolean logAppendTime) {}
+public record TopicDescription(String id, int partitionCount, boolean logAppendTime, boolean compacted) {}

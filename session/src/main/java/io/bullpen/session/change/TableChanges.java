@@ -78,6 +78,12 @@ final class TableChanges {
     }
 
     private CompletableFuture<Catalog> createStream(StreamTable table, TopicDescription topic) {
+        if (topic.compacted()) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the topic of table \"%s\" is compacted, so a recovery could read fewer records than the first run; set cleanup.policy=delete on the topic"
+                            .formatted(table.name()));
+        }
         StreamEntry entry = new StreamEntry(
                 bindPartitionCount(table, topic.partitionCount()),
                 Intervals.tryParseDuration(table.options().getOrDefault("idle-timeout", "off")),
