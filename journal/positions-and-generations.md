@@ -2,7 +2,7 @@
 
 ## Problem
 
-After a failure, the next writer of each output partition must know exactly what is committed. The starting design
+After a failure, the next writer of each output partition must know exactly what is committed. The first design
 stored one position per (query, output partition) and had each writer read its own.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-An exchange must hand an operator the rows of a key in event order, in bounded memory, without deadlock. The starting
+An exchange must hand an operator the rows of a key in event order, in bounded memory, without deadlock. The first
 design gave each channel its own frontier and credits. Writing down what a receiver then needs showed four mechanisms:
 
 1. A merge that consumes part of a message and keeps the rest, because senders have different frontiers.
