@@ -4,6 +4,7 @@ import io.bullpen.data.Hashing;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a {@link KeyTable}: the stored value of each key, and the input vector that is being looked up. */
@@ -49,6 +50,20 @@ final class KeyColumn {
         boolean plain = vector.isPlain();
         for (int row = 0; row < rowCount; row++) {
             hashes[row] = Hashing.mixWord(hashes[row] + (plain ? words[row] : foldValue(row)));
+        }
+    }
+
+    /** Replaces each row's element of {@code keyIds} by -1, unless that key is certain to have the row's value. */
+    void confirmCandidates(int[] keyIds, int rowCount) {
+        long[] storedWords = stored.getWords();
+        if (storedWords.length == 0 || !input.isPlain() || !stored.isPlain()) {
+            Arrays.fill(keyIds, 0, rowCount, -1);
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            int keyId = keyIds[row];
+            long difference = inputWords[row] ^ storedWords[keyId & ~(keyId >> 31)];
+            keyIds[row] = keyId | (int) ((difference | -difference) >> 63);
         }
     }
 

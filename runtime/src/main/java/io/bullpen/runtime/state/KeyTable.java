@@ -127,8 +127,18 @@ public final class KeyTable {
         for (int i = 0; i < columns.length; i++) {
             columns[i].hashInput(keys[i], rowCount, hashes, keyIds);
         }
+        // Most keys are in their first slot. Loops without branches test it, so that the cache misses overlap.
+        int mask = slots.length - 1;
         for (int row = 0; row < rowCount; row++) {
-            keyIds[row] = internRow(row, (int) hashes[row]);
+            keyIds[row] = (int) slots[(int) hashes[row] & mask] - 1;
+        }
+        for (KeyColumn column : columns) {
+            column.confirmCandidates(keyIds, rowCount);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (keyIds[row] < 0) {
+                keyIds[row] = internRow(row, (int) hashes[row]);
+            }
         }
     }
 
