@@ -29,10 +29,16 @@ public final class SystemTopics {
                 "3600000");
         Map<String, String> shortLived =
                 Map.of("cleanup.policy", "delete", "segment.bytes", "1048576", "retention.ms", "3600000");
+        String catalogTopic = namespace.getCatalogPartition().topic();
         return CompletableFuture.allOf(
-                log.createTopic(namespace.getCatalogPartition().topic(), 1, PERMANENT),
+                // An empty position topic beside an existing catalog would make a recovery repeat committed output.
+                log.createTopic(catalogTopic, 1, PERMANENT)
+                        .thenCompose(_ -> log.listOffsets(catalogTopic))
+                        .thenCompose(offsets -> offsets.getFirst().end() == 0
+                                ? log.createTopic(
+                                        namespace.getPositionPartition().topic(), 1, compacted)
+                                : CompletableFuture.allOf()),
                 log.createTopic(namespace.getErrorPartition().topic(), 1, PERMANENT),
-                log.createTopic(namespace.getPositionPartition().topic(), 1, compacted),
                 log.createTopic(namespace.getLeasePartition().topic(), 1, shortLived));
     }
 

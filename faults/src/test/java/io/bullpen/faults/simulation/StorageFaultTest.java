@@ -3,6 +3,7 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -72,6 +73,24 @@ class StorageFaultTest extends ClusterFixture {
         runFeed(10_000);
 
         assertRecoveryFails("source records are no longer available", "events");
+    }
+
+    @Test
+    void doesNotRecreateADeletedPositionTopic() {
+        String topic = Namespace.DEFAULT.getPositionPartition().topic();
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        log.deleteTopic(topic);
+        cluster.listNodes().forEach(cluster::restartNode);
+        simulator.runFor(30_000);
+
+        assertThat(log.listOffsets(topic)).isEmpty();
+        assertThat(simulator
+                        .awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT))
+                        .dataflows()
+                        .get(DATAFLOW_ID)
+                        .generation()
+                        .active())
+                .isFalse();
     }
 
     @Test
