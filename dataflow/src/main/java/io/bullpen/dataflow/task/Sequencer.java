@@ -130,7 +130,9 @@ final class Sequencer {
     private Position findNextBoundary() {
         Position cut =
                 Position.atTime(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE));
-        return Position.min(cut, Objects.requireNonNullElse(committedPositions.higher(lastEnd), cut));
+        // A merge is a cut of the primary alone. If its source passed it, both would commit the rows above it.
+        Position boundary = Position.min(cut, stop);
+        return Position.min(boundary, Objects.requireNonNullElse(committedPositions.higher(lastEnd), boundary));
     }
 
     /** Ends a step inside a timestamp only if that timestamp alone exceeds the row budget. */

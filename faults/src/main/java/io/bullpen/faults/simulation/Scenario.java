@@ -193,6 +193,8 @@ public final class Scenario {
 
     private VerificationReport awaitCompleteOutput() {
         for (int waitMillis = 1000; ; waitMillis *= 2) {
+            // A worker that was still draining when the faults ended exits later.
+            cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
             VerificationReport report = OutputVerifier.verifyRecords(
                     new SimulatedStore(cluster.getLog()),
