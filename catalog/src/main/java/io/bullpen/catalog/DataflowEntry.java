@@ -5,6 +5,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,12 @@ public record DataflowEntry(
         }
         Checkpoint start = new Checkpoint(Position.atTime(startNanos), startPoints, List.of());
         return new Generation(1, false, List.of(), new Generation.Recovery(0, start, List.of(), Map.of()));
+    }
+
+    /** Returns the offsets of {@code partition} whose late and rejected records this dataflow commits. */
+    public Optional<OffsetRange> findSideOutputRange(int partition) {
+        OffsetRange range = sideOutputRanges.get(partition);
+        return range == null && primary ? Optional.of(new OffsetRange(0, Long.MAX_VALUE)) : Optional.ofNullable(range);
     }
 
     public DataflowEntry withError(String newError) {

@@ -6,7 +6,6 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
 import java.time.Instant;
@@ -63,8 +62,10 @@ final class SideOutputs {
     }
 
     private boolean isOwned(int partition, long offset) {
-        OffsetRange range = context.dataflow().sideOutputRanges().get(partition);
-        boolean covered = range == null ? context.dataflow().primary() : range.contains(offset);
+        boolean covered = context.dataflow()
+                .findSideOutputRange(partition)
+                .filter(range -> range.contains(offset))
+                .isPresent();
         return covered
                 && stream.committedSideOutputs().getOrDefault(partition, List.of()).stream()
                         .noneMatch(committed -> committed.contains(offset))

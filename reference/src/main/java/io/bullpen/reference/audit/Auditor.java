@@ -42,7 +42,7 @@ public final class Auditor {
         List<PartitionAudit> partitions = new ArrayList<>();
         List<String> warnings = new ArrayList<>();
         for (StreamEntry stream : catalog.streams().values()) {
-            StreamAuditor auditor = new StreamAuditor(store, namespace, stream);
+            StreamAuditor auditor = new StreamAuditor(store, namespace, catalog, stream, checkpoints);
             for (List<ReplayMark> marks : groupMarksByDataflow(catalog, stream, checkpoints)) {
                 partitions.addAll(auditor.auditDataflow(marks, period));
                 warnings.addAll(auditor.listRetentionWarnings(marks, period));

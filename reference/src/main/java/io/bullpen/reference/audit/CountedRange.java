@@ -19,10 +19,13 @@ public record CountedRange(String table, int dataflowId, int partition, OffsetRa
             String table, int partition, List<ReplayMark> marks, long firstOffset, AuditPeriod period) {
         ReplayMark first = null;
         ReplayMark last = null;
+        long minOffset = firstOffset;
         for (ReplayMark mark : marks) {
-            if (getPoint(mark, partition).offset() < firstOffset) {
+            // A checkpoint that is read during a change of generation can be older than the last recorded mark.
+            if (getPoint(mark, partition).offset() < minOffset) {
                 continue;
             }
+            minOffset = getPoint(mark, partition).offset();
             if (first == null || mark.timeNanos() <= period.startNanos()) {
                 first = mark;
             } else {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The source offsets that the committed records of one side output name. */
@@ -33,11 +34,12 @@ final class SideOutputIndex {
     }
 
     /** Returns the problems, unless the records within {@code range} are exactly one per expected offset. */
-    List<String> compareOffsets(CountedRange range, List<Long> expectedOffsets) {
+    List<String> compareOffsets(CountedRange range, List<Long> expectedOffsets, Predicate<Long> mayBeUncommitted) {
         SortedMap<Long, Integer> excess = new TreeMap<>(recordCounts
                 .getOrDefault(range.partition(), Collections.emptyNavigableMap())
                 .subMap(range.offsets().start(), range.offsets().end()));
         expectedOffsets.forEach(offset -> excess.merge(offset, -1, Integer::sum));
+        excess.entrySet().removeIf(entry -> entry.getValue() < 0 && mayBeUncommitted.test(entry.getKey()));
         return Stream.concat(
                         describeOffsets(excess, -1, "missing from").stream(),
                         describeOffsets(excess, 1, "unexpected or repeated in").stream())

@@ -1,5 +1,7 @@
 package io.bullpen.reference.audit;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReplayMark;
@@ -11,9 +13,13 @@ import io.bullpen.reference.source.PartitionClassifier;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,7 +30,20 @@ final class StreamAuditor {
     private final SideOutputIndex late;
     private final SideOutputIndex rejected;
 
-    StreamAuditor(RecordStore store, Namespace namespace, StreamEntry stream) {
+    private final Map<DataflowEntry, ReplayMark> checkpoints = new LinkedHashMap<>();
+
+    StreamAuditor(
+            RecordStore store,
+            Namespace namespace,
+            Catalog catalog,
+            StreamEntry stream,
+            List<ReplayMark> allCheckpoints) {
+        for (ReplayMark checkpoint : allCheckpoints) {
+            DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(checkpoint.dataflowId()));
+            if (dataflow.table().equals(stream.table().name())) {
+                checkpoints.put(dataflow, checkpoint);
+            }
+        }
         this.store = store;
         this.stream = stream;
         String table = stream.table().name();
@@ -77,6 +96,18 @@ final class StreamAuditor {
                 Stream.concat(stream.advances().stream(), earlierPoints).toList());
     }
 
+    /** One dataflow can pass an offset before the one that commits its side output has checkpointed it. */
+    private boolean isAheadOfWriter(int partition, long offset) {
+        return checkpoints.entrySet().stream()
+                .anyMatch(entry -> offset
+                                >= CountedRange.getPoint(entry.getValue(), partition)
+                                        .offset()
+                        && entry.getKey()
+                                .findSideOutputRange(partition)
+                                .filter(range -> range.contains(offset))
+                                .isPresent());
+    }
+
     private PartitionAudit auditRange(CountedRange range, PartitionClassifier classifier) {
         LongAdder acceptedCount = new LongAdder();
         List<Long> lateOffsets = new ArrayList<>();
@@ -91,8 +122,9 @@ final class StreamAuditor {
             }
         });
         RecordCounts counts = new RecordCounts(acceptedCount.sum(), lateOffsets.size(), rejectedOffsets.size());
-        List<String> problems = new ArrayList<>(late.compareOffsets(range, lateOffsets));
-        problems.addAll(rejected.compareOffsets(range, rejectedOffsets));
+        Predicate<Long> mayBeUncommitted = offset -> isAheadOfWriter(range.partition(), offset);
+        List<String> problems = new ArrayList<>(late.compareOffsets(range, lateOffsets, mayBeUncommitted));
+        problems.addAll(rejected.compareOffsets(range, rejectedOffsets, mayBeUncommitted));
         if (!counts.equals(range.counts())) {
             problems.add(
                     "the engine's counts differ from the log, which has %d accepted, %d late and %d rejected records"

@@ -40,7 +40,7 @@ final class Dataflows {
         Map<Integer, OffsetRange> sideOutputRanges = new TreeMap<>();
         for (SourcePoint point : startPoints) {
             List<OffsetRange> covered = others.stream()
-                    .flatMap(other -> findSideOutputRange(other, point.partition()).stream())
+                    .flatMap(other -> other.findSideOutputRange(point.partition()).stream())
                     .toList();
             OffsetRange range =
                     primary ? findRangeAbove(covered, point.offset()) : findRangeBelow(covered, point.offset());
@@ -81,13 +81,6 @@ final class Dataflows {
             removed = removed.thenCompose(_ -> context.control().removeDataflow(dataflow.id()));
         }
         return removed;
-    }
-
-    private static Optional<OffsetRange> findSideOutputRange(DataflowEntry dataflow, int partition) {
-        OffsetRange range = dataflow.sideOutputRanges().get(partition);
-        return range == null && dataflow.primary()
-                ? Optional.of(new OffsetRange(0, Long.MAX_VALUE))
-                : Optional.ofNullable(range);
     }
 
     private static OffsetRange findRangeAbove(List<OffsetRange> covered, long startOffset) {
