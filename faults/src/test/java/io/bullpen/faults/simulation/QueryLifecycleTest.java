@@ -2,9 +2,13 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.rows.RowEdit;
 import java.util.List;
@@ -35,6 +39,37 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(simulator.awaitResult(PositionLog.listKeys(client, Namespace.DEFAULT)))
                 .containsOnlyKeys(primaryId);
         assertOutputEqualsReference();
+    }
+
+    /** The delay shifts the steps of the two dataflows against each other, so that either one is ahead. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 90, 120, 150, 180, 210})
+    void commitsNothingAboveAPendingMerge(int delayMillis) {
+        startCluster("off");
+        runFeed(3000);
+        simulator.runFor(delayMillis);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        int primaryId = getProgress("totals").entry().dataflowId();
+        for (int millis = 0; millis < 20_000; millis += 10) {
+            int partition = millis / 10 % 2;
+            simulator.schedule(millis, () -> appendEvent(partition, 0));
+        }
+        assertThat(simulator.runUntil(() -> !getCatalog().listMerges(primaryId).isEmpty(), 19_000))
+                .isTrue();
+        Catalog catalog = getCatalog();
+        Merge merge = catalog.listMerges(primaryId).getFirst();
+        cluster.getProcess("coordinator").kill();
+        simulator.runFor(900);
+
+        int sourceId = merge.sourceId();
+        Generation.Recovery committed = simulator.awaitResult(PositionLog.readRecovery(
+                client,
+                Namespace.DEFAULT,
+                sourceId,
+                catalog.dataflows().get(sourceId).proposeGeneration(),
+                catalog.listQueries(sourceId)));
+        assertThat(committed.checkpoint().position()).isEqualTo(Position.atTime(merge.timeNanos()));
+        assertThat(committed.outputs()).isEmpty();
     }
 
     @Test
