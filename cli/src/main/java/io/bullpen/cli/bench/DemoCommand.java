@@ -35,10 +35,10 @@ import picocli.CommandLine.Spec;
         description = "Run 300 queries on synthetic trades, and compare their output with the reference.")
 public final class DemoCommand implements Callable<Integer> {
     /** Keeps the comparison of every row with the reference short. */
-    private static final long DEFAULT_RATE_PER_CORE = 10_000;
+    private static final long DEFAULT_RATE_PER_CORE = 1_000;
 
     /** Bounds the disk use at the default rate. Nothing can be deleted before it is verified. */
-    private static final long MAX_DEFAULT_EVENT_COUNT = 3_000_000;
+    private static final long MAX_DEFAULT_EVENT_COUNT = 1_000_000;
 
     @Spec
     private CommandSpec command = CommandSpec.create();
@@ -53,7 +53,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--rate",
             paramLabel = "N",
-            description = "Trades per second. Default: 10,000 per core, up to 3 million trades in all.")
+            description = "Trades per second. Default: 1,000 per core, up to 1 million trades in all.")
     private @Nullable Long rate;
 
     @Mixin
