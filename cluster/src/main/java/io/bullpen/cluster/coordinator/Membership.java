@@ -22,7 +22,10 @@ final class Membership {
     /** The time in which a worker that a peer reports unreachable must send a heartbeat. */
     static final int CONFIRMATION_MILLIS = 500;
 
-    private static final int CATALOG_LAG_TIMEOUT_MILLIS = 10_000;
+    /** One false suspicion restarts every task, and both the chance of one and a worker's links grow with the cluster. */
+    private static final int FAILURE_TIMEOUT_MILLIS_PER_WORKER = 20;
+
+    private static final int FAILURE_TIMEOUTS_PER_CATALOG_LAG = 5;
     private static final int FIRST_EXCLUSION_MILLIS = 4000;
     private static final int MAX_EXCLUSION_DOUBLINGS = 6;
     private static final int FAILURE_MEMORY_MILLIS = 30_000;
@@ -66,7 +69,7 @@ final class Membership {
         }
         member.heartbeat = heartbeat;
         member.heartbeatMillis = nowMillis;
-        member.deadlineMillis = nowMillis + FAILURE_TIMEOUT_MILLIS;
+        member.deadlineMillis = nowMillis + computeTimeoutMillis();
         for (NodeMessage.GenerationFailure failure : heartbeat.failures()) {
             streamUnreachable(failure)
                     .forEach(peer ->
@@ -182,13 +185,18 @@ final class Membership {
     private ClusterStatus.State getState(Member member) {
         long nowMillis = clock.getElapsedMillis();
         if (nowMillis > member.deadlineMillis
-                || nowMillis > member.catalogProgressMillis + CATALOG_LAG_TIMEOUT_MILLIS) {
+                || nowMillis
+                        > member.catalogProgressMillis + FAILURE_TIMEOUTS_PER_CATALOG_LAG * computeTimeoutMillis()) {
             return ClusterStatus.State.FAILED;
         }
         if (member.heartbeat.draining()) {
             return ClusterStatus.State.DRAINING;
         }
         return nowMillis < member.excludedUntilMillis ? ClusterStatus.State.EXCLUDED : ClusterStatus.State.ACTIVE;
+    }
+
+    private long computeTimeoutMillis() {
+        return Math.max(FAILURE_TIMEOUT_MILLIS, members.size() * FAILURE_TIMEOUT_MILLIS_PER_WORKER);
     }
 
     private Stream<Member> streamMembers(ClusterStatus.State state) {

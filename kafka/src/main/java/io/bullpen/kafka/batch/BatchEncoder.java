@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns {@link EncodedRecords} into record batches. One thread uses it at a time. A record is:
@@ -22,8 +22,17 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
  * </pre>
  */
 public final class BatchEncoder {
-    /** Two batches fit in a page. Only a batch of one record can be larger. */
+    /** Two uncompressed batches fit in a page. Only a batch of one record can be larger. */
     private static final int MAX_BATCH_BYTES = 500 << 10;
+
+    /**
+     * A partition takes one batch per round of replication, so a compressed batch is filled to nearly Kafka's default
+     * {@code max.message.bytes} of 1 MiB.
+     */
+    private static final int MAX_COMPRESSED_BYTES = 1000 << 10;
+
+    /** A compressed batch has this many parts at most, each of up to {@link #MAX_BATCH_BYTES} before compression. */
+    private static final int MAX_PART_COUNT = 6;
 
     /** The attributes, the timestamp delta and the header count. */
     private static final int FIXED_FIELD_BYTES = 3;
@@ -32,15 +41,17 @@ public final class BatchEncoder {
 
     private final PagePool pool;
     private final CompressionType compression;
-    private final UnaryOperator<ByteSlice> compressor;
+    private final @Nullable Lz4FrameEncoder compressor;
     private final ByteWriter records = new ByteWriter();
     private int recordCount;
+    private int partCount;
+    private int maxPartBytes = MAX_BATCH_BYTES;
 
     /** {@code compression} is {@code NONE} or {@code LZ4}. */
     public BatchEncoder(PagePool pool, CompressionType compression) {
         this.pool = pool;
         this.compression = compression;
-        compressor = compression == CompressionType.LZ4 ? new Lz4FrameEncoder()::encodeFrame : UnaryOperator.identity();
+        compressor = compression == CompressionType.LZ4 ? new Lz4FrameEncoder() : null;
     }
 
     /** Copies {@code chunks} into as few batches as the size limit allows. */
@@ -81,13 +92,25 @@ public final class BatchEncoder {
             int end = slice.offset() + slice.length();
             int index = copyRecords(slice.array(), slice.offset(), end);
             while (index < end) {
-                finishBatch(partition, batches);
+                if (!tryCompressPart()) {
+                    finishBatch(partition, batches);
+                }
                 index = copyRecords(slice.array(), index, end);
             }
         }
         if (recordCount > 0) {
             finishBatch(partition, batches);
         }
+    }
+
+    /** Compresses the buffered records, or returns false if the open batch can take no further part. */
+    private boolean tryCompressPart() {
+        if (compressor == null || ++partCount == MAX_PART_COUNT) {
+            return false;
+        }
+        maxPartBytes = Math.min(MAX_BATCH_BYTES, MAX_COMPRESSED_BYTES - compressor.appendContent(records.toSlice()));
+        records.setLength(0);
+        return true;
     }
 
     /** Adds records to the open batch until it is full, and returns the index of the first one that remains. */
@@ -99,7 +122,7 @@ public final class BatchEncoder {
         while (index < end) {
             int bodyLength = ByteReader.getInt(source, index);
             int maxLength = length + bodyLength + MAX_RECORD_OVERHEAD_BYTES;
-            if (maxLength > MAX_BATCH_BYTES && offsetDelta > 0) {
+            if (maxLength > maxPartBytes && offsetDelta > 0) {
                 break;
             }
             if (maxLength > target.length) {
@@ -126,11 +149,13 @@ public final class BatchEncoder {
     }
 
     private void finishBatch(LogPartition partition, BatchSet batches) {
-        ByteSlice payload = compressor.apply(records.toSlice());
+        ByteSlice payload = compressor == null ? records.toSlice() : compressor.finishFrame(records.toSlice());
         ByteBuffer buffer = batches.allocateBuffer(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + payload.length());
         buffer.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, payload.array(), payload.offset(), payload.length());
         batches.addBatch(partition, new OutgoingBatch(buffer, recordCount, compression, System.currentTimeMillis()));
         records.setLength(0);
         recordCount = 0;
+        partCount = 0;
+        maxPartBytes = MAX_BATCH_BYTES;
     }
 }

@@ -23,15 +23,24 @@ final class Lz4FrameEncoder {
     private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
     private final ByteWriter frame = new ByteWriter();
 
-    /** Returns a frame that is valid until the next call. */
-    ByteSlice encodeFrame(ByteSlice content) {
-        frame.setLength(0);
-        frame.writeBytes(HEADER, 0, HEADER.length);
+    /** Adds {@code content} to the open frame, and returns the length of that frame. */
+    int appendContent(ByteSlice content) {
+        if (frame.getLength() == 0) {
+            frame.writeBytes(HEADER, 0, HEADER.length);
+        }
         for (int start = 0; start < content.length(); start += BLOCK_BYTES) {
             writeBlock(content.array(), content.offset() + start, Math.min(BLOCK_BYTES, content.length() - start));
         }
+        return frame.getLength();
+    }
+
+    /** Adds the last content, and returns a frame that is valid until the next call. */
+    ByteSlice finishFrame(ByteSlice content) {
+        appendContent(content);
         frame.writeInt(0);
-        return frame.toSlice();
+        ByteSlice finished = frame.toSlice();
+        frame.setLength(0);
+        return finished;
     }
 
     private void writeBlock(byte[] source, int offset, int length) {
