@@ -10,3 +10,71 @@ connections, so these questions stay open:
 3. Do the brokers sustain one transaction per worker and step, all of which write to the one position partition?
 4. What do a source pause, a hot symbol and a killed worker cost at that size?
 5. Does one coordinator start, checkpoint and recover nearly 1,000 workers?
+
+The answers were: no; yes; yes; much more than the targets; and still unknown. `docs/scale.md` has the hardware. The
+runs cost 483 core-hours.
+
+## Growth in the simulation
+
+| workers | bytes/s per worker, before | after | messages/s of the busiest, before | after |
+| --- | --- | --- | --- | --- |
+| 10 | 38,200 | 26,155 | 748 | 746 |
+| 200 | 65,376 | 20,364 | 2,398 | 1,280 |
+| 1,000 | 192,379 | 12,894 | 2,505 | 526 |
+
+Each stage passes an array with one count per task along the tree, as JSON, so total bytes were quadratic. The counts
+became binary, which alone gives the first row, and the step interval became 1 ms per task. Heartbeats are linear and
+stayed JSON. Two changes were made on argument alone, with no run without them: TLS handshakes left the event loop, and
+pings slow down above 100 links.
+
+A wrong change: keeping the position topic's transaction markers for only 60 s. A broker that is down for longer returns
+with a hanging transaction, so the retention is now one hour.
+
+## Runs on 200 workers
+
+| run | change | outcome |
+| --- | --- | --- |
+| A | 2M events/s into new processes | First output after 29 s. A slow worker missed the 2 s heartbeat timeout. C2 used more CPU than the task and transport threads together. Abandoned 80 s behind, with commits of 14 s. |
+| B | compiler threads at nice 19, a slow first minute, brokers' memory touched beforehand | Worse: still 45 s behind at 300,000 events/s. A saturated node compiles almost nothing, so it stays saturated; one was 7 times as busy as the median. Three generations; sample verified. |
+| C | priority restored, warm processes, 9 nodes replaced | Held 2M events/s, but p99 rose from 6 s to 27 s. Sample verified. This is run 1 of the manual. |
+| D | full compressed batches, more replica fetchers, longer heartbeat timeout, new processes | p99 of 21 s, but the generator itself fell up to 14.7 s behind. Checkpoints averaged 6.0 s. Three generations; sample verified. |
+| E | the processes of D, warm | p99 of 3.6 to 4.8 s, not rising. Then the pause and the kill. Not verified. This is run 2. |
+
+In C, the slowest commit (7.4 s) was on a fast node, whose connection had been busy for only 4.8 s of the run. It had
+received 420 responses for 109 MB. A broker handles one request of a connection at a time and answers after
+replication, so a partition gets one batch per round, and batches were limited to 500 KB before compression. They are
+now filled to 1,000 KB after it. The broker settings changed in the same run, so the gain of each is unknown.
+
+It was a mistake to start 759 more machines during D and E. It took 12 minutes, in which the runs could not be
+observed; it may have slowed their hosts; and it left the 1,000-node run 8 s.
+
+## Open
+
+- After the kill in E, four generations each failed after about 23 s, because fetches from one broker timed out. That
+  broker had lost the most CPU time to other guests before. An untested explanation: all replaying readers ask for full
+  responses at once, these take more than the 5 s request timeout, and each retry starts again. A fetch that shrinks
+  after a timeout would address that.
+- Tasks are equal in size whatever a node's speed, and the root of the tree also reads and computes.
+- `bench` mixes the tasks of all generations in its balance figure, so that figure is wrong after a recovery.
+- Creating the 300 queries took 32 to 51 s.
+
+## Seeds on idle nodes
+
+| commit | counted seeds | failures |
+| --- | --- | --- |
+| 8ab050c | 24,653 | 2,111 internal errors; those with a stack trace were a sample that read a pooled buffer |
+| 1310584 | 23,310; most processes timed out before their summary | 11 in all processes |
+| a2be640 | 60,500 | 6 |
+
+Five of the 11 were **duplicate rows**. A pending merge was a cut of the primary only, so its source could commit past
+the merge time, restart, and checkpoint exactly at it. The sequencer now ends a step there. Three were the scenario
+leaving no worker after a late drain, and three were faults of `bullpen audit`.
+
+The last six reproduce at a2be640, and were not diagnosed:
+
+| seeds | message |
+| --- | --- |
+| 2069033, 2109837, 2371468 | the audit finds offsets missing from the rejected topic |
+| 2459002 | the late topic differs from the reference |
+| 2291704 | an acknowledged query is not in the catalog that the scenario read |
+| 2589686 | the cluster accepts no statement after the faults have ended |
