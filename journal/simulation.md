@@ -43,3 +43,21 @@ The first five rows and the cut were last measured before the final change to th
 Real processes showed three liveness defects that the models could have shown (`fault-injection.md`). The scenario's faults
 last at most 6 s, and it asks for progress only after they end. `AvailabilityTest` now holds such faults and requires
 output meanwhile. The simulated log has no replicas, so a deposed partition leader remains outside it.
+
+## What many seeds found
+
+At commit `1310584`, five seeds of a large run (`scale.md`) showed a real duplicate. A catch-up dataflow could step
+past the time of its merge, and after a restart both dataflows committed those rows. The fixed set of 150 seeds had not
+shown it. Its regression test is a directed one, because a seed stops reproducing a failure as soon as the engine sends
+one more request.
+
+After that fix, at `a2be640`, 60,494 seeds passed and 6 failed. None of the six has a wrong or repeated row.
+
+| Seeds | Report | Finding |
+| --- | --- | --- |
+| 2069033, 2109837, 2371468 | the audit misses a side-output record | They pass if the audit reads 3.5 s later. It appears to see a checkpoint before the delayed marker of an earlier commit. |
+| 2291704 | an acknowledged query is not current | It passes if the check runs 3.5 s later. The transient state is not identified. |
+| 2459002 | a late record is missing | An empty partition joined after the final watermark advance and holds the table, so the reader has not reached that record. |
+| 2589686 | no statement is accepted within 120 s | Not diagnosed. All nodes are up, and catch-up dataflows are still being created and merged. |
+
+The scenario and the audit are unchanged, so these six remain failures.
