@@ -70,11 +70,11 @@ Five of the 11 were **duplicate rows**. A pending merge was a cut of the primary
 the merge time, restart, and checkpoint exactly at it. The sequencer now ends a step there. Three were the scenario
 leaving no worker after a late drain, and three were faults of `bullpen audit`.
 
-The last six reproduce at a2be640, and were not diagnosed:
+The last six reproduce at a2be640. The changes to the scenario below were experiments, and are not committed.
 
-| seeds | message |
-| --- | --- |
-| 2069033, 2109837, 2371468 | the audit finds offsets missing from the rejected topic |
-| 2459002 | the late topic differs from the reference |
-| 2291704 | an acknowledged query is not in the catalog that the scenario read |
-| 2589686 | the cluster accepts no statement after the faults have ended |
+| seeds | message | finding |
+| --- | --- | --- |
+| 2069033, 2109837, 2371468 | the audit misses offsets in the rejected topic | They pass after 30 s more, so nothing is lost. The audit probably reads before a commit marker is written. |
+| 2291704 | an acknowledged query is not in the catalog that the scenario read | It passes with a later check, restarts and a longer timeout. |
+| 2589686 | no statement is accepted after the faults | It passes with the same changes. |
+| 2459002 | a record is missing from the late topic | **It still fails**, with any wait. Whether that is a loss or a stall is unknown. |
