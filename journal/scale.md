@@ -77,4 +77,4 @@ The last six reproduce at a2be640. The changes to the scenario below were experi
 | 2069033, 2109837, 2371468 | the audit misses offsets in the rejected topic | They pass after 30 s more, so nothing is lost. The audit probably reads before a commit marker is written. |
 | 2291704 | an acknowledged query is not in the catalog that the scenario read | It passes with a later check, restarts and a longer timeout. |
 | 2589686 | no statement is accepted after the faults | It passes with the same changes. |
-| 2459002 | a record is missing from the late topic | **It still fails**, with any wait. Whether that is a loss or a stall is unknown. |
+| 2459002 | a record is missing from the late topic | **It still fails**, with any wait. The record is unread, not lost: an empty added partition holds the watermark, and the final `ADVANCE WATERMARK` did not raise it. |
