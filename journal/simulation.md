@@ -58,6 +58,6 @@ After that fix, at `a2be640`, 60,494 seeds passed and 6 failed. None of the six 
 | 2069033, 2109837, 2371468 | the audit misses a side-output record | They pass if the audit reads 3.5 s later. It appears to see a checkpoint before the delayed marker of an earlier commit. |
 | 2291704 | an acknowledged query is not current | It passes if the check runs 3.5 s later. The transient state is not identified. |
 | 2459002 | a late record is missing | An empty partition joined after the final watermark advance and holds the table, so the reader has not reached that record. |
-| 2589686 | no statement is accepted within 120 s | Not diagnosed. All nodes are up, and catch-up dataflows are still being created and merged. |
+| 2589686 | no statement is accepted within 120 s | All nodes are up, and catch-up dataflows are still being created and merged. It passes with longer waits. |
 
 The scenario and the audit are unchanged, so these six remain failures.
