@@ -13,12 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the stages of announced steps as their inputs arrive, oldest step first, and hands finished steps to the sink.
  * It runs one stage per scheduler action, so that messages are handled in between.
  */
 final class StepRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
     private final TaskContext context;
     private final SourceReader reader;
     private final TransactionalSink sink;
@@ -148,11 +152,13 @@ final class StepRunner {
             int stage = step.pending().getNextStage();
             if (stage < predecessorStage
                     && step.pending().hasAllInputs(getGraph().getStageCount())) {
+                long startMillis = context.scope().getEpochMillis();
                 if (stage < getGraph().getStageCount()) {
                     runStage(step);
                 } else {
                     finishStep(announcedSteps.removeFirst());
                 }
+                logStage(step, stage, startMillis);
                 return true;
             }
             if (step.announcement().planChange()) {
@@ -161,6 +167,17 @@ final class StepRunner {
             predecessorStage = stage;
         }
         return false;
+    }
+
+    private void logStage(AnnouncedStep step, int stage, long startMillis) {
+        LOGGER.debug(
+                "task={} step={} step_end={} stage={} start={} end={}",
+                context.id().index(),
+                step.announcement().step(),
+                TimeUnit.NANOSECONDS.toMillis(step.interval().end().timeNanos()),
+                stage,
+                startMillis,
+                context.scope().getEpochMillis());
     }
 
     private boolean tryPrepareGraph(AnnouncedStep step) {

@@ -15,12 +15,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits whole steps and side outputs, each time together with the position that they reach. What arrives during one
  * commit forms the next transaction.
  */
 final class TransactionalSink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TransactionalSink.class);
     private final TaskContext context;
     private final LogWriter writer;
     private final Runnable commitListener;
@@ -97,7 +100,15 @@ final class TransactionalSink {
         context.scope().whenDone(writer.commit(transaction.chunks), _ -> {
             committing = false;
             context.addToMetric(TaskMetric.COMMITS, 1);
-            context.metrics().put(TaskMetric.LAST_COMMIT_MILLIS, context.scope().getElapsedMillis() - startMillis);
+            long durationMillis = context.scope().getElapsedMillis() - startMillis;
+            context.metrics().put(TaskMetric.LAST_COMMIT_MILLIS, durationMillis);
+            LOGGER.debug(
+                    "task={} commit_steps={} bytes={} duration={} end={}",
+                    id.index(),
+                    transaction.stepCount,
+                    transaction.byteCount,
+                    durationMillis,
+                    context.scope().getEpochMillis());
             finishCommit(transaction, end);
             flush();
         });
