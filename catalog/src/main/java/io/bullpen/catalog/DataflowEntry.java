@@ -49,7 +49,7 @@ public record DataflowEntry(
             return new Generation(generation.number() + 1, false, generation.tasks(), generation.recovery());
         }
         Checkpoint start = new Checkpoint(Position.atTime(startNanos), startPoints, List.of());
-        return new Generation(1, false, List.of(), new Generation.Recovery(0, start, List.of(), Map.of()));
+        return new Generation(1, false, List.of(), new Generation.Recovery(0, start, List.of(), Map.of(), Map.of()));
     }
 
     /** Returns the offsets of {@code partition} whose late and rejected records this dataflow commits. */

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Position;
+import io.bullpen.environment.log.ReadPosition;
 import java.util.List;
 import java.util.Map;
 
@@ -26,12 +27,14 @@ public record Generation(int number, boolean active, List<TaskSlot> tasks, Recov
      * @param generationNumber the generation that starts from here
      * @param outputs the committed positions that are above the checkpoint
      * @param sideOutputOffsets by source partition, the offset below which side outputs are committed
+     * @param readPositions by source partition, the furthest position that a reader has committed
      */
     public record Recovery(
             int generationNumber,
             Checkpoint checkpoint,
             List<OutputPosition> outputs,
-            Map<Integer, Long> sideOutputOffsets) {
+            Map<Integer, Long> sideOutputOffsets,
+            Map<Integer, ReadPosition> readPositions) {
         /** Returns a time above all committed output and state, or {@code Long.MIN_VALUE} if there is none. */
         public long computeEarliestCutNanos() {
             long stateNanos = checkpoint.taskStates().isEmpty()

@@ -6,6 +6,7 @@ import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.physical.StandingQuery;
@@ -43,8 +44,17 @@ public final class PositionLog {
         int generation();
     }
 
-    /** Every output that {@code task} writes is committed below {@code position}, as are these side outputs. */
-    public record WriterProgress(int generation, int task, Position position, Map<Integer, Long> sideOutputOffsets)
+    /**
+     * Every output that {@code task} writes is committed below {@code position}, as are these side outputs.
+     *
+     * @param readPositions how far {@code task} has read each of its source partitions
+     */
+    public record WriterProgress(
+            int generation,
+            int task,
+            Position position,
+            Map<Integer, Long> sideOutputOffsets,
+            Map<Integer, ReadPosition> readPositions)
             implements Progress {}
 
     /** The dataflow's last complete checkpoint. */
@@ -119,6 +129,7 @@ public final class PositionLog {
         Generation.Recovery inherited = generation.recovery();
         Checkpoint checkpoint = inherited.checkpoint();
         Map<Integer, Long> sideOutputOffsets = new TreeMap<>(inherited.sideOutputOffsets());
+        Map<Integer, ReadPosition> readPositions = new TreeMap<>(inherited.readPositions());
         Map<Integer, Position> positionsByTask = new HashMap<>();
         for (Progress progress : committed) {
             switch (progress) {
@@ -127,6 +138,8 @@ public final class PositionLog {
                     positionsByTask.put(writer.task(), writer.position());
                     writer.sideOutputOffsets()
                             .forEach((partition, offset) -> sideOutputOffsets.merge(partition, offset, Math::max));
+                    writer.readPositions()
+                            .forEach((partition, read) -> readPositions.merge(partition, read, ReadPosition::max));
                 }
             }
         }
@@ -145,7 +158,7 @@ public final class PositionLog {
                 }
             }
         }
-        return new Generation.Recovery(generation.number(), checkpoint, outputs, sideOutputOffsets);
+        return new Generation.Recovery(generation.number(), checkpoint, outputs, sideOutputOffsets, readPositions);
     }
 
     private static ByteSlice compressValue(ByteSlice value) {

@@ -6,6 +6,7 @@ import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.kafka.batch.BatchCursor;
 import io.bullpen.kafka.batch.BatchDecompressor;
 import io.bullpen.kafka.batch.CommittedBatches;
@@ -63,9 +64,6 @@ final class KafkaLogReader implements LogReader {
     private final Set<Node> brokersWithRecords = new HashSet<>();
 
     private record PartitionId(Uuid topicId, int index) {}
-
-    /** With the leader epoch of the last batch, a broker detects that the log below {@code offset} was replaced. */
-    private record ReadPosition(long offset, int leaderEpoch) {}
 
     KafkaLogReader(ClientSession session, ReceiveArena arena) {
         this.session = session;
@@ -166,9 +164,11 @@ final class KafkaLogReader implements LogReader {
                 .setPartitionMaxBytes(getByteLimit(fetch))
                 .setCurrentLeaderEpoch(leader.epoch());
         ReadPosition position = positions.get(new PartitionId(leader.topicId(), index));
-        if (position != null && position.offset() == fetch.offset()) {
-            partition.setLastFetchedEpoch(position.leaderEpoch());
-        }
+        // With the epoch, the broker detects that the log below the offset was replaced.
+        partition.setLastFetchedEpoch(
+                position != null && position.offset() == fetch.offset()
+                        ? position.leaderEpoch()
+                        : fetch.lastLeaderEpoch());
         if (topics.isEmpty() || !topics.getLast().topicId().equals(leader.topicId())) {
             topics.add(new FetchTopic().setTopic(fetch.partition().topic()).setTopicId(leader.topicId()));
         }
@@ -216,7 +216,8 @@ final class KafkaLogReader implements LogReader {
         return new FetchedRecords(
                 new BatchCursor(committed.batches(), fetch.offset(), decompressor),
                 committed.nextOffset(),
-                response.highWatermark());
+                response.highWatermark(),
+                committed.lastLeaderEpoch());
     }
 
     private void checkResponse(PartitionFetch fetch, PartitionData response) {

@@ -85,6 +85,12 @@ class BrokerFailureTest {
             appendValues(cluster, truncated, "lost");
             LogReader reader = cluster.log.openReader();
             assertThat(countNewRecords(reader, List.of(truncated), new long[1])).isEqualTo(2);
+            int epoch = cluster.log
+                    .openReader()
+                    .fetch(List.of(new PartitionFetch(truncated, null, 0, 1000)), 0)
+                    .join()
+                    .getFirst()
+                    .lastLeaderEpoch();
 
             cluster.stopBroker(0);
             var commit = writer.commit(List.of(encodeValues(intact, List.of("during"))));
@@ -99,6 +105,17 @@ class BrokerFailureTest {
                     Reason.DATA_MISSING,
                     "offset 2",
                     "truncation");
+            assertFails(
+                    cluster.log.openReader().fetch(List.of(new PartitionFetch(truncated, null, 2, 1, epoch)), 0),
+                    Reason.DATA_MISSING,
+                    "offset 2 in partition 0 of topic \"truncated\"");
+            assertThat(cluster.log
+                            .openReader()
+                            .fetch(List.of(new PartitionFetch(truncated, null, 1, 1, epoch)), 0)
+                            .join()
+                            .getFirst()
+                            .lastLeaderEpoch())
+                    .isGreaterThan(epoch);
         }
     }
 

@@ -58,7 +58,7 @@ class StatusStatementsTest extends SessionFixture {
     private void reportStalledTask() {
         DataflowEntry dataflow = getDataflow("q");
         Generation.Recovery recovery = new Generation.Recovery(
-                1, new Checkpoint(Position.BEGINNING, List.of(), List.of()), List.of(), Map.of());
+                1, new Checkpoint(Position.BEGINNING, List.of(), List.of()), List.of(), Map.of(), Map.of());
         Generation generation =
                 new Generation(1, true, List.of(new Generation.TaskSlot("w1", 1, "host:1", 0)), recovery);
         control.applyChanges(List.of(dataflow.withGeneration(generation)));

@@ -69,6 +69,11 @@ public final class SimulatedLog {
         topics.remove(name);
     }
 
+    /** Removes the records from {@code offset} and starts a new leader epoch, as an unclean leader election does. */
+    public void truncateRecords(LogPartition partition, long offset) {
+        getPartition(partition).truncateRecords(offset);
+    }
+
     /** Appends a record outside a transaction, with the current time as its timestamp. */
     public void appendRecord(
             LogPartition partition,

@@ -8,6 +8,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.TopicDescription;
 import java.util.HashMap;
@@ -149,7 +150,10 @@ final class SimulatedLogClient implements LogService {
         private boolean exists(PartitionFetch request) {
             return log.describeTopic(request.partition().topic())
                     .filter(topic -> request.topicId() == null || topic.id().equals(request.topicId()))
-                    .map(_ -> log.getPartition(request.partition()).getOffsets())
+                    .map(_ -> log.getPartition(request.partition()))
+                    .filter(partition -> request.lastLeaderEpoch() == ReadPosition.UNKNOWN_EPOCH
+                            || request.lastLeaderEpoch() == partition.findLastLeaderEpoch(request.offset()))
+                    .map(partition -> partition.getOffsets())
                     .filter(offsets -> offsets.start() <= request.offset() && request.offset() <= offsets.end())
                     .isPresent();
         }

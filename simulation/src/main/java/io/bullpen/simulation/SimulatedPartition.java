@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** One partition with Kafka's visibility rules: readers stop at the first record of a transaction without a marker. */
 final class SimulatedPartition {
     /** The entry at each offset; null for a transaction marker or an aborted record. */
-    private final List<@Nullable Entry> entries = new ArrayList<>();
+    private List<@Nullable Entry> entries = new ArrayList<>();
+
+    /** The first offset of each leader epoch, by epoch. */
+    private final List<Long> epochStartOffsets = new ArrayList<>(List.of(0L));
 
     private final Map<Long, List<Integer>> offsetsByOpenTransaction = new LinkedHashMap<>();
     private int startOffset;
@@ -57,6 +60,21 @@ final class SimulatedPartition {
         startOffset = Math.clamp(offset, startOffset, entries.size());
     }
 
+    void truncateRecords(long offset) {
+        // Responses that are in flight keep the old list.
+        entries = new ArrayList<>(entries.subList(0, (int) offset));
+        epochStartOffsets.add(offset);
+    }
+
+    /** Returns the epoch in which the entry before {@code offset} was appended. */
+    int findLastLeaderEpoch(long offset) {
+        int epoch = epochStartOffsets.size() - 1;
+        while (epoch >= 0 && epochStartOffsets.get(epoch) >= offset) {
+            epoch--;
+        }
+        return epoch;
+    }
+
     int getLastStableOffset() {
         return offsetsByOpenTransaction.values().stream()
                 .mapToInt(List::getFirst)
@@ -66,7 +84,11 @@ final class SimulatedPartition {
 
     FetchedRecords readRecords(long offset, int maxRecords) {
         int nextOffset = (int) Math.max(offset, Math.min(offset + maxRecords, getLastStableOffset()));
-        return new FetchedRecords(new Cursor((int) offset, nextOffset), nextOffset, entries.size());
+        return new FetchedRecords(
+                new Cursor(entries, (int) offset, nextOffset),
+                nextOffset,
+                entries.size(),
+                findLastLeaderEpoch(nextOffset));
     }
 
     private static @Nullable ByteSlice readField(ByteReader body) {
@@ -74,11 +96,13 @@ final class SimulatedPartition {
         return length < 0 ? null : ByteSlice.of(body.readBytes(length).copyBytes());
     }
 
-    private final class Cursor implements RecordCursor {
+    private static final class Cursor implements RecordCursor {
+        private final List<@Nullable Entry> entries;
         private final int endOffset;
         private int offset;
 
-        Cursor(int firstOffset, int endOffset) {
+        Cursor(List<@Nullable Entry> entries, int firstOffset, int endOffset) {
+            this.entries = entries;
             this.offset = firstOffset - 1;
             this.endOffset = endOffset;
         }

@@ -4,6 +4,7 @@ import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.ReadPosition;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -21,6 +22,7 @@ final class SourcePartition {
 
     private long nextAdvanceOffset = Long.MAX_VALUE;
     private long nextOffset;
+    private int lastLeaderEpoch = ReadPosition.UNKNOWN_EPOCH;
     private long endOffset;
     private long watermarkNanos;
     private RecordCounts counts;
@@ -50,6 +52,10 @@ final class SourcePartition {
     /** Returns the next offset to read, with the watermark and the counts before it. */
     SourcePoint getPoint() {
         return new SourcePoint(index, nextOffset, watermarkNanos, counts);
+    }
+
+    ReadPosition getReadPosition() {
+        return new ReadPosition(nextOffset, lastLeaderEpoch);
     }
 
     void addCounts(RecordCounts fetchedCounts) {
@@ -88,7 +94,10 @@ final class SourcePartition {
                 > (segments.isEmpty() ? Long.MIN_VALUE : segments.getLast().maxTimeNanos())) {
             segments.addLast(new Segment(start, maxTimeNanos));
         }
-        nextOffset = fetched.nextOffset();
+        if (fetched.nextOffset() > nextOffset) {
+            nextOffset = fetched.nextOffset();
+            lastLeaderEpoch = fetched.lastLeaderEpoch();
+        }
         endOffset = Math.max(nextOffset, fetched.endOffset());
         applyAdvances(nextOffset);
     }

@@ -9,6 +9,7 @@ import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.statistics.RowSampler;
 import io.bullpen.statistics.SampleReport;
@@ -125,26 +126,50 @@ final class SourceReader {
         if (selected.isEmpty()) {
             return;
         }
+        fetching = true;
         if (reader == null) {
-            reader = context.host().getLog().openReader();
-            context.scope().addCloseAction(reader::close);
+            openReader();
+            return;
         }
         int maxBytes = Math.max(1, context.getSettings().maxFetchBytes() / partitions.size());
         List<PartitionFetch> requests = selected.stream()
-                .map(SourcePartition::getPoint)
-                .map(point -> new PartitionFetch(
-                        new LogPartition(stream.table().topic(), point.partition()),
-                        stream.topicId(),
-                        point.offset(),
-                        maxBytes))
+                .map(partition -> createFetch(partition, partition.getReadPosition(), maxBytes))
                 .toList();
-        fetching = true;
         long startMillis = context.scope().getElapsedMillis();
         context.scope()
                 .whenDone(
                         reader.fetch(requests, FETCH_WAIT_MILLIS),
                         results -> onFetched(selected, results, startMillis),
                         this::onFetchFailure);
+    }
+
+    /**
+     * Confirms that the log still has what earlier generations read. A replay would not notice that a partition was
+     * truncated and has grown again, and would skip the new records at the old offsets.
+     */
+    private void openReader() {
+        reader = context.host().getLog().openReader();
+        context.scope().addCloseAction(reader::close);
+        Map<Integer, ReadPosition> inherited = context.generation().recovery().readPositions();
+        List<PartitionFetch> requests = partitions.stream()
+                .map(partition -> createFetch(
+                        partition, inherited.getOrDefault(partition.getIndex(), partition.getReadPosition()), 1))
+                .toList();
+        context.scope().whenDone(reader.fetch(requests, 0), _ -> resumeFetching(), this::onFetchFailure);
+    }
+
+    private PartitionFetch createFetch(SourcePartition partition, ReadPosition position, int maxBytes) {
+        return new PartitionFetch(
+                new LogPartition(stream.table().topic(), partition.getIndex()),
+                stream.topicId(),
+                position.offset(),
+                maxBytes,
+                position.leaderEpoch());
+    }
+
+    private void resumeFetching() {
+        fetching = false;
+        tryFetch();
     }
 
     private void onFetchFailure(Throwable failure) {
@@ -169,10 +194,8 @@ final class SourceReader {
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
         long nextFetchMillis =
                 behind ? startMillis : startMillis + context.getSettings().stepIntervalMillis() / 4;
-        context.scope().schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), () -> {
-            fetching = false;
-            tryFetch();
-        });
+        context.scope()
+                .schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), this::resumeFetching);
     }
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched) {
@@ -214,6 +237,7 @@ final class SourceReader {
         }
         partition.addCounts(new RecordCounts(acceptedCount, lateCount, rejectedCount));
         partition.finishFetch(start, maxTimeNanos, fetched);
+        sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
         context.addToMetric(TaskMetric.ACCEPTED_RECORDS, acceptedCount);
     }
 }

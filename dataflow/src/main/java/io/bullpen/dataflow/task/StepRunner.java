@@ -248,6 +248,7 @@ final class StepRunner {
         context.addToMetric(TaskMetric.STEPS, 1);
         CompletableFuture<Void> outputCommitted = sink.addStep(step.interval().end(), pending.listChunks());
         if (step.announcement().checkpoint()) {
+            sink.requireReadPositions();
             // Recovery produces no row below a checkpoint again, so the part must wait for the output as well.
             List<SourcePoint> replayPoints = pending.getReplayPoints();
             context.scope()

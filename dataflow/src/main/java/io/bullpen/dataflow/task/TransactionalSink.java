@@ -6,6 +6,7 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class TransactionalSink {
     private final Runnable commitListener;
     private final Map<Integer, String> topicsByQuery = new HashMap<>();
     private final Map<Integer, Long> sideOutputOffsets = new TreeMap<>();
+    private final Map<Integer, ReadPosition> readPositions = new TreeMap<>();
     private final Map<Integer, Long> committedRowCounts = new TreeMap<>();
     private Transaction next = new Transaction();
     private Position position;
@@ -42,6 +44,7 @@ final class TransactionalSink {
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         long byteCount;
         int stepCount;
+        boolean storesReadPositions;
     }
 
     TransactionalSink(TaskContext context, LogWriter writer, Runnable commitListener) {
@@ -78,6 +81,15 @@ final class TransactionalSink {
         sideOutputOffsets.put(sourcePartition, sourceOffset + 1);
     }
 
+    void setReadPosition(int sourcePartition, ReadPosition readPosition) {
+        readPositions.put(sourcePartition, readPosition);
+    }
+
+    /** Commits the read positions with the last added step, even if that has no rows. */
+    void requireReadPositions() {
+        next.storesReadPositions = !readPositions.isEmpty();
+    }
+
     /** Commits what has been added, now or after the commit in flight. */
     void flush() {
         if (committing || (next.chunks.isEmpty() && next.stepCount == 0)) {
@@ -86,14 +98,14 @@ final class TransactionalSink {
         Transaction transaction = next;
         Position end = position;
         next = new Transaction();
-        if (transaction.chunks.isEmpty()) {
+        if (transaction.chunks.isEmpty() && !transaction.storesReadPositions) {
             // A replay of steps without rows yields no rows either, so their position need not be stored.
             finishCommit(transaction, end);
             return;
         }
         TaskId id = context.id();
         PositionLog.Progress progress =
-                new PositionLog.WriterProgress(id.generation(), id.index(), end, sideOutputOffsets);
+                new PositionLog.WriterProgress(id.generation(), id.index(), end, sideOutputOffsets, readPositions);
         transaction.chunks.add(PositionLog.encodeProgress(context.host().getNamespace(), id.dataflowId(), progress));
         committing = true;
         long startMillis = context.scope().getElapsedMillis();

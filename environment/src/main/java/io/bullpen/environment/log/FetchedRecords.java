@@ -5,5 +5,6 @@ package io.bullpen.environment.log;
  *
  * @param nextOffset the offset to fetch next, which skips transaction markers and aborted records
  * @param endOffset the partition's high watermark, which includes open transactions
+ * @param lastLeaderEpoch the {@link ReadPosition#leaderEpoch} at {@code nextOffset}, if that is above the requested offset
  */
-public record FetchedRecords(RecordCursor records, long nextOffset, long endOffset) {}
+public record FetchedRecords(RecordCursor records, long nextOffset, long endOffset, int lastLeaderEpoch) {}

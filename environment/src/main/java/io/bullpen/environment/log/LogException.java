@@ -21,7 +21,7 @@ public final class LogException extends RuntimeException {
         UNAVAILABLE,
         /** A newer writer has the transactional ID. */
         FENCED,
-        /** The requested offset is outside the partition, or the topic was deleted or has another ID. */
+        /** The requested offset is outside the partition or follows replaced records, or the topic ID is gone. */
         DATA_MISSING,
         /** A permission, a broker feature or a valid setting is missing. */
         REFUSED

@@ -135,7 +135,8 @@ public final class RoutingLogService implements LogService {
                             new LogPartition(name, request.partition().index()),
                             request.topicId(),
                             request.offset(),
-                            request.maxBytes()))
+                            request.maxBytes(),
+                            request.lastLeaderEpoch()))
                     .toList();
         }
     }

@@ -20,6 +20,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class StorageFaultTest extends ClusterFixture {
@@ -73,6 +74,33 @@ class StorageFaultTest extends ClusterFixture {
         runFeed(10_000);
 
         assertRecoveryFails("source records are no longer available", "events");
+    }
+
+    /** Offset 10 is below the checkpoint and offset 49 above it. The reader of partition 0 writes no output. */
+    @ParameterizedTest
+    @CsvSource({"0, 10", "1, 10", "1, 49"})
+    void failsWhenTheSourceIsTruncatedAndGrowsAgain(int partitionIndex, long offset) {
+        LogPartition partition = new LogPartition("events", partitionIndex);
+        simulator.runFor(200);
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(partition, offset);
+        runFeed(10_000);
+        assertRecoveryFails("source records are no longer available", partition.toString());
+    }
+
+    @Test
+    void continuesWhenOnlyUnreadRecordsAreTruncated() {
+        cluster.getProcess("worker").kill();
+        runFeed(1000);
+        log.truncateRecords(new LogPartition("events", 1), 50);
+        cluster.restartNode("worker");
+        runFeed(5000);
+        cluster.getProcess("worker").kill();
+        cluster.restartNode("worker");
+        runFeed(5000);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("running");
+        assertOutputEqualsReference();
     }
 
     @Test
@@ -144,9 +172,9 @@ class StorageFaultTest extends ClusterFixture {
         runFeed(60_000);
 
         assertThat(countRecords(CHECKPOINT_TOPIC)).isBetween(2, stateFileCount + 2);
-        // Task 0 writes no output, so it has no position.
+
         assertThat(simulator.awaitResult(PositionLog.listKeys(client, Namespace.DEFAULT)))
-                .isEqualTo(Map.of(DATAFLOW_ID, List.of("2/1", "2/checkpoint")));
+                .isEqualTo(Map.of(DATAFLOW_ID, List.of("2/0", "2/1", "2/checkpoint")));
     }
 
     /** Expects that the query commits nothing more, reports the cause, and can be dropped. */
