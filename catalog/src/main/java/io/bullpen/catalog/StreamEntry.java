@@ -59,7 +59,7 @@ public record StreamEntry(
                 .reduce(point.watermarkNanos(), Math::max);
     }
 
-    public StreamEntry withPartitionCount(int newPartitionCount) {
+    StreamEntry withPartitionCount(int newPartitionCount) {
         return new StreamEntry(
                 table, idleTimeoutNanos, topicId, newPartitionCount, advances, committedSideOutputs, marks);
     }

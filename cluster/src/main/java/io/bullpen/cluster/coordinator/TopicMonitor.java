@@ -2,16 +2,14 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
-import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.PartitionAddition;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.TopicDescription;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Records partitions that are added to a source topic. Readers themselves notice a topic that is deleted. */
 final class TopicMonitor {
@@ -40,11 +38,9 @@ final class TopicMonitor {
         return log.describeTopic(stream.table().topic())
                 .thenCompose(description -> description
                         .filter(topic -> hasGrown(stream, topic))
-                        .map(topic -> control.updateCatalog(
-                                new ClusterControl.Hold.Steps(
-                                        dataflow -> dataflow.table().equals(table)),
-                                (catalog, cutNanos) -> CompletableFuture.completedFuture(
-                                        addPartitions(catalog, table, topic, cutNanos))))
+                        .map(topic -> control.recordAtCut(
+                                dataflow -> dataflow.table().equals(table),
+                                (catalog, cutNanos) -> addPartitions(catalog, table, topic, cutNanos)))
                         .orElseGet(() -> CompletableFuture.completedFuture(control.getCatalog())));
     }
 
@@ -52,22 +48,11 @@ final class TopicMonitor {
         return topic.id().equals(stream.topicId()) && topic.partitionCount() > stream.partitionCount();
     }
 
-    /** The new partitions join at the cut, so their older records are late. The readers are divided anew. */
     private static List<CatalogChange> addPartitions(
             Catalog catalog, String table, TopicDescription topic, long cutNanos) {
         StreamEntry stream = catalog.streams().get(table);
-        if (stream == null || !hasGrown(stream, topic)) {
-            return List.of();
-        }
-        List<SourcePoint> watermarks = IntStream.range(stream.partitionCount(), topic.partitionCount())
-                .mapToObj(partition -> new SourcePoint(partition, 0, cutNanos))
-                .toList();
-        List<CatalogChange> changes = new ArrayList<>();
-        changes.add(stream.withPartitionCount(topic.partitionCount()));
-        changes.add(new CatalogChange.AdvanceWatermarks(table, watermarks));
-        catalog.dataflows().values().stream()
-                .filter(dataflow -> dataflow.table().equals(table) && dataflow.generation() != null)
-                .forEach(dataflow -> changes.add(dataflow.withGeneration(dataflow.proposeGeneration())));
-        return changes;
+        return stream != null && hasGrown(stream, topic)
+                ? PartitionAddition.listChanges(catalog, table, topic.partitionCount(), cutNanos)
+                : List.of();
     }
 }

@@ -5,7 +5,10 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
@@ -66,6 +69,19 @@ record ChangeContext(
                 throw new CatalogChangedException();
             }
             return update.computeChanges(latest, earliestCutNanos);
+        });
+    }
+
+    /** Fails unless the topic of {@code stream} is the one for which the table was created. */
+    CompletableFuture<Void> checkSourceTopic(StreamEntry stream) {
+        return log.describeTopic(stream.table().topic()).thenAccept(description -> {
+            if (description.isEmpty() || !description.get().id().equals(stream.topicId())) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "topic \"%s\" was deleted after table \"%s\" was created; drop the table and create it again"
+                                .formatted(
+                                        stream.table().topic(), stream.table().name()));
+            }
         });
     }
 

@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.PartitionAddition;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
@@ -11,6 +12,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -24,18 +26,26 @@ final class WatermarkChanges {
         checkStatement(statement, stream, context.getNowNanos());
         // The offsets are sampled while the readers are held. Otherwise a reader could accept a record beyond them
         // that a replay would find late.
-        return context.recordAtCut(
-                new ClusterControl.Hold.Readers(statement.table()),
-                (catalog, _) -> context.log()
-                        .listOffsets(stream.table().topic())
-                        .thenApply(offsets ->
-                                List.of(createChange(statement, catalog.getStream(statement.table()), offsets))));
+        return context.checkSourceTopic(stream)
+                .thenCompose(_ -> context.recordAtCut(
+                        new ClusterControl.Hold.Readers(statement.table()),
+                        (catalog, cutNanos) -> context.log()
+                                .listOffsets(stream.table().topic())
+                                .thenApply(offsets -> listChanges(statement, catalog, cutNanos, offsets))));
     }
 
-    private static CatalogChange createChange(
-            Statement.AdvanceWatermark statement, StreamEntry stream, List<OffsetRange> offsets) {
+    /** Includes the partitions that the coordinator has yet to notice, which would otherwise hold the watermark. */
+    private static List<CatalogChange> listChanges(
+            Statement.AdvanceWatermark statement, Catalog catalog, long cutNanos, List<OffsetRange> offsets) {
+        List<CatalogChange> changes =
+                new ArrayList<>(PartitionAddition.listChanges(catalog, statement.table(), offsets.size(), cutNanos));
+        changes.add(createAdvance(statement, offsets));
+        return changes;
+    }
+
+    private static CatalogChange createAdvance(Statement.AdvanceWatermark statement, List<OffsetRange> offsets) {
         Integer selected = statement.partition();
-        IntStream partitions = selected == null ? IntStream.range(0, stream.partitionCount()) : IntStream.of(selected);
+        IntStream partitions = selected == null ? IntStream.range(0, offsets.size()) : IntStream.of(selected);
         return new CatalogChange.AdvanceWatermarks(
                 statement.table(),
                 partitions
