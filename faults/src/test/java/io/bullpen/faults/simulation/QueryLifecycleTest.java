@@ -41,6 +41,17 @@ class QueryLifecycleTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    @Test
+    void createsAHistoricalQueryInOneTransaction() {
+        startCluster("off");
+        runFeed(3000);
+        long version = getCatalog().version();
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+
+        assertThat(getCatalog().version()).isEqualTo(version + 1);
+    }
+
     /** The delay shifts the steps of the two dataflows against each other, so that either one is ahead. */
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 60, 90, 120, 150, 180, 210})

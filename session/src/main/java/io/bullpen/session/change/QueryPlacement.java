@@ -4,8 +4,6 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamTail;
@@ -42,7 +40,7 @@ final class QueryPlacement {
                     .thenCombine(prerequisite.get(), (latestNanos, _) -> latestNanos)
                     .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
         }
-        return checkSourceTopic()
+        return context.checkSourceTopic(stream)
                 .thenCompose(_ -> prerequisite.get())
                 .thenCompose(_ -> tail.scanWatermarks(stream, context.getNowNanos(), context.notices()))
                 .thenApply(CutTimes::roundUpToSecond)
@@ -54,14 +52,18 @@ final class QueryPlacement {
     /**
      * Joins a dataflow that has not passed {@code startNanos}, or starts one at points that {@code pointCheck} accepts.
      * It tries the dataflows one by one, because a hold on several reports only the cut of the most advanced.
+     * Each attempt pauses a dataflow and costs a catalog transaction, so it omits those reported to have passed.
      */
     CompletableFuture<Catalog> startAtTime(
             long startNanos, Supplier<CompletableFuture<Void>> prerequisite, Consumer<StartPoints> pointCheck) {
-        CompletableFuture<Catalog> attempt =
-                checkSourceTopic().thenCompose(_ -> prerequisite.get()).thenApply(_ -> context.catalog());
+        CompletableFuture<Catalog> attempt = context.checkSourceTopic(stream)
+                .thenCompose(_ -> prerequisite.get())
+                .thenApply(_ -> context.catalog());
         for (DataflowEntry dataflow :
                 CatalogLookup.listDataflows(context.catalog(), stream.table().name())) {
-            if (dataflow.error() == null && dataflow.startNanos() <= startNanos) {
+            if (dataflow.error() == null
+                    && dataflow.startNanos() <= startNanos
+                    && context.control().getStatus().findCommittedNanos(dataflow) <= startNanos) {
                 attempt = continueUnlessRecorded(attempt, () -> tryJoinAt(dataflow, startNanos));
             }
         }
@@ -70,18 +72,6 @@ final class QueryPlacement {
 
     private Optional<DataflowEntry> findPrimary() {
         return Dataflows.findPrimary(context.catalog(), stream.table().name());
-    }
-
-    private CompletableFuture<Void> checkSourceTopic() {
-        return context.log().describeTopic(stream.table().topic()).thenAccept(description -> {
-            if (description.isEmpty() || !description.get().id().equals(stream.topicId())) {
-                throw new QueryException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "topic \"%s\" was deleted after table \"%s\" was created; drop the table and create it again"
-                                .formatted(
-                                        stream.table().topic(), stream.table().name()));
-            }
-        });
     }
 
     private CompletableFuture<Catalog> joinAtNextCut(DataflowEntry dataflow, long latestNanos) {
