@@ -1,16 +1,14 @@
 package io.bullpen.cli;
 
-import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.catalog.ReplayMark;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
+import io.bullpen.reference.audit.AuditSnapshot;
 import io.bullpen.reference.audit.Auditor;
 import io.bullpen.reference.store.LogRecordStore;
 import io.bullpen.session.value.ValueText;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,10 +44,9 @@ final class AuditCommand implements Callable<Integer> {
         try (LogService log = kafka.connectRoutingLog();
                 LogRecordStore store = new LogRecordStore(log)) {
             Namespace namespace = kafka.getNamespace();
-            Catalog catalog = store.readCatalog(namespace);
-            List<ReplayMark> checkpoints =
-                    Auditor.readCheckpoints(log, namespace, catalog).join();
-            AuditReport report = Auditor.auditRecords(store, namespace, catalog, checkpoints, period);
+            AuditSnapshot snapshot = AuditSnapshot.readSnapshot(log, namespace, store.readCatalog(namespace))
+                    .join();
+            AuditReport report = Auditor.auditRecords(store, namespace, snapshot, period);
             command.commandLine().getOut().println(report.formatText());
             return report.listProblems().isEmpty() ? 0 : 1;
         }

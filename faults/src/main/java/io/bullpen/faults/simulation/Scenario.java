@@ -3,13 +3,12 @@ package io.bullpen.faults.simulation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.catalog.ReplayMark;
 import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
-import io.bullpen.reference.audit.Auditor;
+import io.bullpen.reference.audit.AuditSnapshot;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
@@ -101,8 +100,7 @@ public final class Scenario {
         checkStepCredits();
         advanceFinalWatermark();
         VerificationReport report = awaitCompleteOutput();
-        Catalog catalog = readCatalog();
-        client.checkAcknowledgedStatements(catalog);
+        Catalog catalog = client.checkAcknowledgedStatements(this::readCatalog);
         long generationCount = catalog.dataflows().values().stream()
                 .mapToLong(dataflow -> dataflow.proposeGeneration().number() - 1)
                 .sum();
@@ -212,11 +210,9 @@ public final class Scenario {
     }
 
     private void checkRecordCounts() {
-        Catalog catalog = readCatalog();
-        List<ReplayMark> checkpoints = simulator.awaitResult(Auditor.readCheckpoints(
-                cluster.getLog().connect(new SimulatedProcess(simulator)), Namespace.DEFAULT, catalog));
-        AuditReport report = Auditor.auditRecords(
-                new SimulatedStore(cluster.getLog()), Namespace.DEFAULT, catalog, checkpoints, AuditPeriod.UNBOUNDED);
+        AuditSnapshot snapshot = simulator.awaitResult(AuditSnapshot.readSnapshot(
+                cluster.getLog().connect(new SimulatedProcess(simulator)), Namespace.DEFAULT, readCatalog()));
+        AuditReport report = new SimulatedStore(cluster.getLog()).runAudit(simulator, snapshot, AuditPeriod.UNBOUNDED);
         if (report.partitions().stream().anyMatch(audit -> !audit.problems().isEmpty())) {
             throw new AssertionError(report.formatText());
         }

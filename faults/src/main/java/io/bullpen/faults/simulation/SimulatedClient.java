@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ final class SimulatedClient {
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
     private int queryCount;
+    private int acknowledgementCount;
 
     SimulatedClient(Simulator simulator, SimulatedCluster cluster) {
         this.simulator = simulator;
@@ -129,7 +131,13 @@ final class SimulatedClient {
                                 expectAnswer(PlanAdapter.recordSplits(leader, dataflowId, splits), () -> {})));
     }
 
-    void checkAcknowledgedStatements(Catalog catalog) {
+    /** Returns the catalog that it checked. A read is repeated if a statement was acknowledged after it began. */
+    Catalog checkAcknowledgedStatements(Supplier<Catalog> catalogReader) {
+        int countBeforeRead = acknowledgementCount;
+        Catalog catalog = catalogReader.get();
+        if (acknowledgementCount > countBeforeRead) {
+            return checkAcknowledgedStatements(catalogReader);
+        }
         Set<String> current = catalog.queries().values().stream()
                 .filter(QueryEntry::isCurrent)
                 .map(entry -> entry.query().name())
@@ -138,6 +146,7 @@ final class SimulatedClient {
             throw new AssertionError("the catalog has queries %s, but %s were created and %s dropped"
                     .formatted(current, droppableQueries.keySet(), droppedQueries));
         }
+        return catalog;
     }
 
     private String drawQuery() {
@@ -176,6 +185,7 @@ final class SimulatedClient {
         var _ = statement.whenComplete((_, failure) -> {
             Throwable cause = failure == null ? null : Scope.unwrapFailure(failure);
             if (cause == null) {
+                acknowledgementCount++;
                 onAcknowledged.run();
             } else if (!(cause instanceof QueryException || cause instanceof LogException)) {
                 simulator.schedule(0, () -> {

@@ -1,18 +1,38 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.reference.audit.AuditPeriod;
+import io.bullpen.reference.audit.AuditReport;
+import io.bullpen.reference.audit.AuditSnapshot;
+import io.bullpen.reference.audit.Auditor;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.RecordStore;
 import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Lets the verifier read the simulated log without running the simulation. */
 record SimulatedStore(SimulatedLog log) implements RecordStore {
+    /** Audits the feed's table. It first waits for the open side-output transactions, as a scan of Kafka does. */
+    AuditReport runAudit(Simulator simulator, AuditSnapshot snapshot, AuditPeriod period) {
+        Namespace namespace = Namespace.DEFAULT;
+        LogService client = log.connect(new SimulatedProcess(simulator));
+        for (LogPartition partition : List.of(
+                namespace.getLatePartition(SimulatedFeed.TOPIC), namespace.getRejectedPartition(SimulatedFeed.TOPIC))) {
+            simulator.awaitResult(PartitionScanner.scanAll(client, Runnable::run, partition, _ -> {}));
+        }
+        return Auditor.auditRecords(this, namespace, snapshot, period);
+    }
+
     @Override
     public List<OffsetRange> listOffsets(String topic) {
         return log.listOffsets(topic);

@@ -2,6 +2,7 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReplayMark;
@@ -11,10 +12,9 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
-import io.bullpen.reference.audit.Auditor;
+import io.bullpen.reference.audit.AuditSnapshot;
 import io.bullpen.reference.audit.CountedRange;
 import io.bullpen.reference.audit.OutputHash;
-import io.bullpen.reference.store.RecordStore;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AuditTest extends ClusterFixture {
     private static final LogPartition LATE = Namespace.DEFAULT.getLatePartition("events");
 
-    private final RecordStore store = new SimulatedStore(log);
+    private final SimulatedStore store = new SimulatedStore(log);
 
     /** Offset 10 of partition 0 is late, and offset 10 of partition 1 is invalid. */
     @BeforeEach
@@ -78,7 +78,7 @@ class AuditTest extends ClusterFixture {
 
     @Test
     void failsWhenCheckpointedCountsDifferFromLog() {
-        ReplayMark checkpoint = readCheckpoints().getFirst();
+        ReplayMark checkpoint = readSnapshot(getCatalog()).checkpoints().getFirst();
         List<SourcePoint> points = checkpoint.points().stream()
                 .map(point -> new SourcePoint(
                         point.partition(),
@@ -88,7 +88,7 @@ class AuditTest extends ClusterFixture {
                 .toList();
         ReplayMark changed = new ReplayMark(checkpoint.dataflowId(), checkpoint.timeNanos(), points);
 
-        assertThat(Auditor.auditRecords(store, Namespace.DEFAULT, getCatalog(), List.of(changed), AuditPeriod.UNBOUNDED)
+        assertThat(store.runAudit(simulator, new AuditSnapshot(getCatalog(), List.of(changed)), AuditPeriod.UNBOUNDED)
                         .listProblems())
                 .hasSize(2)
                 .allMatch(problem -> problem.contains("the engine's counts differ from the log"));
@@ -123,6 +123,18 @@ class AuditTest extends ClusterFixture {
     }
 
     @Test
+    void appliesAnAdvanceThatFollowsTheFirstCatalogRead() {
+        Catalog outdated = getCatalog();
+        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:10' FORCE");
+        runFeed(5000);
+
+        AuditReport report = store.runAudit(simulator, readSnapshot(outdated), AuditPeriod.UNBOUNDED);
+
+        assertThat(report.listProblems()).isEmpty();
+        assertThat(report.partitions().getFirst().range().counts().late()).isGreaterThan(10);
+    }
+
+    @Test
     void failsWhenTimeRangeHasNoRecord() {
         assertThat(runAudit(new AuditPeriod(getNowNanos(), Long.MAX_VALUE)).formatText())
                 .contains("FAILED: no checkpoint covers");
@@ -147,13 +159,13 @@ class AuditTest extends ClusterFixture {
         return simulator.getEpochMillis() * 1_000_000;
     }
 
-    private List<ReplayMark> readCheckpoints() {
-        return simulator.awaitResult(Auditor.readCheckpoints(client, Namespace.DEFAULT, getCatalog()));
+    private AuditSnapshot readSnapshot(Catalog catalog) {
+        return simulator.awaitResult(AuditSnapshot.readSnapshot(client, Namespace.DEFAULT, catalog));
     }
 
     private AuditReport runAudit(AuditPeriod period) {
         // Lets the last commits and the last checkpoint complete.
         simulator.runFor(3000);
-        return Auditor.auditRecords(store, Namespace.DEFAULT, getCatalog(), readCheckpoints(), period);
+        return store.runAudit(simulator, readSnapshot(getCatalog()), period);
     }
 }

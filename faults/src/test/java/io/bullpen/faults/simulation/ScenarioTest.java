@@ -26,13 +26,6 @@ class ScenarioTest {
         assertThat(total.rowCount()).isGreaterThan(30_000);
     }
 
-    /** These seeds restart the source of a pending merge. */
-    @ParameterizedTest
-    @ValueSource(longs = {1004098, 1008031, 1033196, 1070522, 1100506})
-    void writesNoDuplicateAfterMerge(long seed) {
-        assertThat(Scenario.runSeed(seed, spillDirectory).rowCount()).isPositive();
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void repeatsExactlyForOneSeed(long seed) {

@@ -2,14 +2,10 @@ package io.bullpen.reference.audit;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.environment.Futures;
-import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,28 +13,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** The entry point of an audit. */
 public final class Auditor {
     private Auditor() {}
 
-    /** Returns the last complete checkpoint of each dataflow of {@code catalog}. */
-    public static CompletableFuture<List<ReplayMark>> readCheckpoints(
-            LogService log, Namespace namespace, Catalog catalog) {
-        return Futures.collectAll(catalog.dataflows().values().stream()
-                .map(dataflow -> PositionLog.readRecovery(
-                                log, namespace, dataflow.id(), dataflow.proposeGeneration(), List.of())
-                        .thenApply(Generation.Recovery::checkpoint)
-                        .thenApply(checkpoint -> new ReplayMark(
-                                dataflow.id(), checkpoint.position().timeNanos(), checkpoint.replayPoints())))
-                .toList());
-    }
-
-    /** Audits up to {@code checkpoints}, below which the side outputs are complete even while the engine runs. */
+    /**
+     * Audits up to the checkpoints of {@code snapshot}. The side outputs below them are committed, but their markers
+     * may be delayed, so this relies on {@link RecordStore#scanRange} to wait for open transactions.
+     */
     public static AuditReport auditRecords(
-            RecordStore store, Namespace namespace, Catalog catalog, List<ReplayMark> checkpoints, AuditPeriod period) {
+            RecordStore store, Namespace namespace, AuditSnapshot snapshot, AuditPeriod period) {
+        Catalog catalog = snapshot.catalog();
+        List<ReplayMark> checkpoints = snapshot.checkpoints();
         List<PartitionAudit> partitions = new ArrayList<>();
         List<String> warnings = new ArrayList<>();
         for (StreamEntry stream : catalog.streams().values()) {
