@@ -9,6 +9,8 @@ import io.bullpen.reference.verification.VerificationReport;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.function.Consumer;
 public record Benchmark(
         KafkaTarget kafka, Connection connection, ClusterProcesses processes, Map<String, Object> conditions) {
     private static final String SOURCE_COMPRESSION = "lz4";
+    private static final int MAX_LISTED_QUERY_COUNT = 12;
 
     /** Leaves the workload's tables, queries and topics in the cluster. {@code progress} gets a line every few seconds. */
     public Report runWorkload(BenchmarkSettings settings, Consumer<String> progress)
@@ -37,11 +40,13 @@ public record Benchmark(
             Measurements measurements = settings.feed().schedule().paced() ? run.runPaced() : run.runPreloaded();
 
             progress.accept("Comparing the output with the reference");
+            Instant verificationStart = Instant.now();
             VerificationReport verification = OutputVerifier.verifyOutput(
-                    log,
-                    kafka.namespace(),
-                    settings.chooseVerification(run.getSentRecordCount()).withQueries(run.getRetainedQueryNames()));
+                    log, kafka.namespace(), settings.chooseVerification().withQueries(run.getRetainedQueryNames()));
             progress.accept(verification.formatText());
+            progress.accept("Verification took %d s"
+                    .formatted(
+                            Duration.between(verificationStart, Instant.now()).toSeconds()));
             Map<String, Object> runConditions = describeConditions(settings);
             Set<String> strategies = new TreeSet<>();
             cluster.visitRows("SHOW QUERIES", row -> strategies.add(row.getString("strategy")));
@@ -60,6 +65,9 @@ public record Benchmark(
         correctness.addValue("compared_queries", verification.rowCounts().size());
         correctness.addValue("compared_result_keys", verification.keyCount());
         correctness.addValue("compared_rows", verification.rowCount());
+        if (verification.rowCounts().size() <= MAX_LISTED_QUERY_COUNT) {
+            correctness.addValue("compared_rows_by_query", verification.rowCounts());
+        }
         correctness.addValue("compared_late_records", verification.lateCount());
         if (verification.isSuccess()) {
             measurements.addFigures(report);

@@ -5,6 +5,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.generator.Generator;
 import io.bullpen.kafka.KafkaLogService;
+import io.bullpen.reference.verification.QuerySample;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -12,12 +13,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -40,6 +41,7 @@ final class BenchmarkRun {
     private final ClusterProcesses processes;
     private final Consumer<String> progress;
     private final Sampler sampler;
+    private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
     private List<String> retainedQueryNames = List.of();
     private @Nullable LatencyRecorder latency;
     private @Nullable ResultConsumer consumer;
@@ -76,6 +78,7 @@ final class BenchmarkRun {
                 while (!generator.getCompletion().isDone()) {
                     takeSample(generator);
                     killWorkerIfDue(generator.getStart());
+                    probeMemoryIfDue(generator.getStart());
                     Thread.sleep(SAMPLE_INTERVAL);
                 }
                 generator.getCompletion().join();
@@ -112,10 +115,6 @@ final class BenchmarkRun {
         }
     }
 
-    long getSentRecordCount() {
-        return sampler.getSamples().getLast().sentRecordCount();
-    }
-
     /** Returns the queries whose results are all still in the log, or an empty list for every query. */
     List<String> getRetainedQueryNames() {
         return retainedQueryNames;
@@ -125,14 +124,16 @@ final class BenchmarkRun {
         if (!settings.truncatesResults()) {
             return List.of();
         }
-        List<QueryEntry> shuffled = new ArrayList<>(queries);
-        Collections.shuffle(shuffled);
-        int retainedCount = Objects.requireNonNull(settings.sampledQueryCount());
-        retainedQueryNames = shuffled.stream()
-                .limit(retainedCount)
-                .map(entry -> entry.query().name())
+        int retainedCount = settings.chooseQueryCount();
+        retainedQueryNames =
+                QuerySample.drawQueries(queries, entry -> entry.query().plan(), retainedCount, new SplittableRandom())
+                        .stream()
+                        .map(entry -> entry.query().name())
+                        .toList();
+        return queries.stream()
+                .filter(entry -> !retainedQueryNames.contains(entry.query().name()))
+                .map(QueryEntry::topic)
                 .toList();
-        return shuffled.stream().skip(retainedCount).map(QueryEntry::topic).toList();
     }
 
     private void killWorkerIfDue(Instant feedStart) {
@@ -144,6 +145,16 @@ final class BenchmarkRun {
             throw new BenchmarkException("--kill-worker needs a local cluster with at least 2 workers");
         }
         processes.workers().getLast().destroyForcibly();
+    }
+
+    private void probeMemoryIfDue(Instant feedStart) {
+        settings.memoryProbeTimes().stream()
+                .sorted()
+                .skip(memoryProbes.size())
+                .findFirst()
+                .filter(time -> Instant.now().isAfter(feedStart.plus(time)))
+                .ifPresent(time -> memoryProbes.add(
+                        CompletableFuture.supplyAsync(() -> MemoryProbe.measureWorkers(processes, time))));
     }
 
     private Duration createQueries() throws SQLException {
@@ -162,6 +173,7 @@ final class BenchmarkRun {
         }
         Measurements measurements = new Measurements(
                 creationTime,
+                generator.getStart(),
                 samples,
                 Optional.ofNullable(latency).flatMap(LatencyRecorder::summarizeLatency),
                 generator.getProgress().getMaxLagMillis(),
@@ -170,7 +182,8 @@ final class BenchmarkRun {
                 sampler.getMaxBufferedBytes(),
                 sampler.countGenerations(),
                 sampler.getPlanVersion(),
-                processes.readWorkerPeakMebibytes());
+                processes.readWorkerMebibytes("VmHWM"),
+                memoryProbes.stream().map(CompletableFuture::join).toList());
         Instant finalWatermark = generator.getEnd().plus(FINAL_ADVANCE);
         cluster.advanceWatermark(settings.workload().stream(), finalWatermark);
         awaitOutput(generator, finalWatermark);

@@ -3,6 +3,7 @@ package io.bullpen.benchmark;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.reference.verification.VerificationOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -11,20 +12,27 @@ import org.jspecify.annotations.Nullable;
  * What to run.
  *
  * @param warmUp the beginning of a paced feed, which is not measured
- * @param sampledQueryCount how many random queries to verify, or null for as many as the reference can run in about a minute
- * @param keyFraction the share of their result keys to verify
+ * @param sampledQueryCount how many random queries to verify, or null to choose by the length of the feed
+ * @param keyFraction the share of their source rows whose result keys are verified, or null likewise
  * @param workerKillTime when, after the start of a paced feed, the last worker gets SIGKILL; null for never
+ * @param memoryProbeTimes when, after the start of a paced feed, the live heap of the workers is measured
  */
 public record BenchmarkSettings(
         Workload workload,
         FeedOptions feed,
         Duration warmUp,
         @Nullable Integer sampledQueryCount,
-        double keyFraction,
-        @Nullable Duration workerKillTime) {
+        @Nullable Double keyFraction,
+        @Nullable Duration workerKillTime,
+        List<Duration> memoryProbeTimes) {
     private static final Duration MAX_UNTRUNCATED_DURATION = Duration.ofMinutes(3);
     private static final long REFERENCE_QUERY_EVENTS_PER_CORE = 200_000_000;
     private static final int MIN_SAMPLED_QUERY_COUNT = 6;
+
+    /** The reference computes a query on one thread, so further cores do not help with a long feed. */
+    private static final long MAX_EVENT_COUNT_FOR_ALL_KEYS = 20_000_000;
+
+    private static final double LONG_FEED_KEY_FRACTION = 0.002;
 
     public BenchmarkSettings {
         if (feed.schedule().paced() && warmUp.compareTo(feed.schedule().duration()) >= 0) {
@@ -38,23 +46,36 @@ public record BenchmarkSettings(
                             .formatted(workload.stream().latenessNanos() / 1_000_000));
         }
         // Refuses an invalid sample before the run rather than after it.
-        var _ = new VerificationOptions.Sample(Objects.requireNonNullElse(sampledQueryCount, 1), keyFraction, 0);
+        var _ = new VerificationOptions.Sample(
+                Objects.requireNonNullElse(sampledQueryCount, 1), Objects.requireNonNullElse(keyFraction, 1.0), 0);
     }
 
     /** Returns true if the run draws its queries at the start, and keeps the results of those alone. */
     boolean truncatesResults() {
-        return sampledQueryCount != null && feed.schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0;
+        return feed.schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0;
+    }
+
+    int chooseQueryCount() {
+        long affordableCount = countEvents() > MAX_EVENT_COUNT_FOR_ALL_KEYS
+                ? 0
+                : REFERENCE_QUERY_EVENTS_PER_CORE
+                        * Runtime.getRuntime().availableProcessors()
+                        / Math.max(1, countEvents());
+        return Objects.requireNonNullElse(
+                sampledQueryCount, Math.clamp(affordableCount, MIN_SAMPLED_QUERY_COUNT, Integer.MAX_VALUE));
     }
 
     /** Draws the seed of a sample only now, when the output is complete, so the engine cannot know it. */
-    VerificationOptions chooseVerification(long eventCount) {
-        long affordableCount =
-                REFERENCE_QUERY_EVENTS_PER_CORE * Runtime.getRuntime().availableProcessors() / Math.max(1, eventCount);
-        int queryCount = Objects.requireNonNullElse(
-                sampledQueryCount, Math.clamp(affordableCount, MIN_SAMPLED_QUERY_COUNT, Integer.MAX_VALUE));
+    VerificationOptions chooseVerification() {
+        double fraction = Objects.requireNonNullElse(
+                keyFraction, countEvents() > MAX_EVENT_COUNT_FOR_ALL_KEYS ? LONG_FEED_KEY_FRACTION : 1);
         VerificationOptions options = VerificationOptions.of(Duration.ofSeconds(30));
-        return queryCount >= workload.queryStatements().size() && keyFraction == 1
+        return chooseQueryCount() >= workload.queryStatements().size() && fraction == 1
                 ? options
-                : options.withSample(queryCount, keyFraction, new SplittableRandom().nextLong());
+                : options.withSample(chooseQueryCount(), fraction, new SplittableRandom().nextLong());
+    }
+
+    private long countEvents() {
+        return feed.schedule().rate() * feed.schedule().duration().toSeconds();
     }
 }

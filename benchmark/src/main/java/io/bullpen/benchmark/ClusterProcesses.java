@@ -11,17 +11,17 @@ public record ClusterProcesses(
         List<ProcessHandle> workers, List<ProcessHandle> coordinators, List<ProcessHandle> brokers) {
     public static final ClusterProcesses REMOTE = new ClusterProcesses(List.of(), List.of(), List.of());
 
-    /** Returns the peak resident memory of each worker, which only Linux reports. */
-    List<Long> readWorkerPeakMebibytes() throws IOException {
-        List<Long> peaks = new ArrayList<>();
+    /** Returns a memory {@code field} of each worker's /proc status, which only Linux has. */
+    List<Long> readWorkerMebibytes(String field) throws IOException {
+        List<Long> sizes = new ArrayList<>();
         for (ProcessHandle worker : workers) {
             Path status = Path.of("/proc", Long.toString(worker.pid()), "status");
             if (Files.exists(status)) {
                 Files.readAllLines(status).stream()
-                        .filter(line -> line.startsWith("VmHWM:"))
-                        .forEach(line -> peaks.add(Long.parseLong(line.replaceAll("\\D", "")) >> 10));
+                        .filter(line -> line.startsWith(field + ":"))
+                        .forEach(line -> sizes.add(Long.parseLong(line.replaceAll("\\D", "")) >> 10));
             }
         }
-        return peaks;
+        return sizes;
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.benchmark;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +28,7 @@ final class LatencyRecorder {
     /**
      * {@code visible} counts from the event time, and the others from the scheduled send time.
      *
-     * @param maxMillisBySecond by the second of arrival after the warm-up; 0 if no row arrived
+     * @param maxMillisBySecond by the second of arrival after {@code start}; 0 if no row arrived
      */
     record Summary(
             Histogram overall,
@@ -36,6 +37,7 @@ final class LatencyRecorder {
             Histogram visible,
             int queryCount,
             long longestGapMillis,
+            Instant start,
             List<Long> maxMillisBySecond) {}
 
     /** {@code sendTimes} maps a watermark to the scheduled send time of the record that reaches it. */
@@ -93,6 +95,7 @@ final class LatencyRecorder {
                         visibleLatency.copy(),
                         commitLatencies.size(),
                         roundUpToMillis(longestGapNanos),
+                        Instant.EPOCH.plusNanos(warmUpEndNanos),
                         List.copyOf(maxMillisBySecond)));
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.benchmark;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.HdrHistogram.Histogram;
  */
 record Measurements(
         Duration queryCreationTime,
+        Instant feedStart,
         List<Sample> samples,
         Optional<LatencyRecorder.Summary> latency,
         long maxGeneratorDelayMillis,
@@ -26,7 +28,8 @@ record Measurements(
         long maxBufferedBytes,
         long generationCount,
         int planVersion,
-        List<Long> workerPeakMebibytes) {
+        List<Long> workerPeakMebibytes,
+        List<MemoryProbe> memoryProbes) {
     void addFigures(Report report) {
         SampleInterval interval = new SampleInterval(samples.getFirst(), samples.getLast());
         addThroughput(report.addSection("throughput"), interval);
@@ -36,6 +39,11 @@ record Measurements(
         addLag(report.addSection("lag"));
         latency.ifPresent(summary -> addLatency(report.addSection("latency"), summary));
 
+        for (MemoryProbe probe : memoryProbes) {
+            String suffix = "_mib_at_%d_s".formatted(probe.feedTime().toSeconds());
+            report.addSection("worker_memory").addValue("live_heap" + suffix, probe.liveHeap());
+            report.addSection("worker_memory").addValue("resident" + suffix, probe.resident());
+        }
         Report.Section headline = report.addSection("headline");
         headline.addInteger("events_per_second", interval.computeRate(Sample::readRecordCount));
         latency.ifPresent(summary ->
@@ -136,6 +144,15 @@ record Measurements(
         addPercentiles(section, "trade_to_visible", summary.visible());
         section.addValue("longest_output_gap_ms", summary.longestGapMillis());
         section.addValue("max_ms_by_second", summary.maxMillisBySecond());
+        section.addValue(
+                "seconds_above_2000_ms",
+                summary.maxMillisBySecond().stream()
+                        .filter(millis -> millis > 2000)
+                        .count());
+        List<String> peaks = LatencyPeaks.describePeaks(summary, feedStart, samples);
+        for (int index = 0; index < peaks.size(); index++) {
+            section.addValue("peak_" + (index + 1), peaks.get(index));
+        }
     }
 
     private static void addPercentiles(Report.Section section, String name, Histogram histogram) {

@@ -66,14 +66,19 @@ public final class Report {
         return sections.computeIfAbsent(title, _ -> new Section());
     }
 
-    /** Thins a long series, which the JSON has in full. */
+    /** Shortens a long series, which the JSON has in full. */
     private static String formatValue(Object value) {
-        if (value instanceof List<?> series && series.size() > 64) {
+        if (value instanceof List<?> series && series.size() > 64 && series.getFirst() instanceof Long) {
             int stride = Math.ceilDiv(series.size(), 32);
             return IntStream.iterate(0, index -> index < series.size(), index -> index + stride)
-                            .mapToObj(series::get)
+                            .mapToObj(start -> series.stream()
+                                    .skip(start)
+                                    .limit(stride)
+                                    .mapToLong(element -> (Long) element)
+                                    .max()
+                                    .orElseThrow())
                             .toList()
-                    + " (1 of every " + stride + ")";
+                    + " (maximum of every " + stride + ")";
         }
         return value.toString();
     }

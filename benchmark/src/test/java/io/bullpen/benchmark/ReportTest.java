@@ -41,6 +41,13 @@ class ReportTest {
     }
 
     @Test
+    void describesTheHighestLatencyPeak() {
+        assertThat(buildReport(List.of()).formatText())
+                .contains("700 ms at 2 s (00:00:02 UTC) for 1 s; before it 100 events/s, cores 0.4 worker 0.8 broker")
+                .doesNotContain("peak 2");
+    }
+
+    @Test
     void reportsNoSpeedAfterMismatch() throws IOException {
         Report report = buildReport(List.of("row 3 differs"));
         assertThat(report.isVerified()).isFalse();
@@ -74,7 +81,18 @@ class ReportTest {
                         new Sample.Counters(2500, 0, 0),
                         Map.of(new Sample.TaskId(1, 1, 0), 300L, new Sample.TaskId(1, 1, 1), 100L)));
         var measurements = new Measurements(
-                Duration.ZERO, samples, recordLatencies().summarizeLatency(), 0, List.of(), 0, 0, 1, 0, List.of());
+                Duration.ZERO,
+                Instant.EPOCH,
+                samples,
+                recordLatencies().summarizeLatency(),
+                0,
+                List.of(),
+                0,
+                0,
+                1,
+                0,
+                List.of(),
+                List.of());
         var verification = new VerificationReport(new TreeMap<>(Map.of("rare", 1L)), 1, 0, 0, 0, null, differences);
         return Benchmark.buildReport(Map.of("workers", 2), verification, measurements);
     }

@@ -40,14 +40,15 @@ public final class ExpectedRows {
         QueryEntry entry = findQuery(catalog, queryName);
         QueryTree tree = new QueryTree(
                 List.of(ReferenceQuery.of(entry, null)), catalog.references(), Parallelism.CALLING_THREAD);
-        OrderedScan scan = new OrderedScan(
-                store, SourceSnapshot.of(catalog, table.name(), ranges), rows -> rows, Parallelism.ALL_CORES);
-        for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
-            for (EventRow row : tree.processRows(batch.rows(), batch.watermarkNanos())
-                    .getFirst()
-                    .rows()) {
-                printer.accept(
-                        RowFormats.formatJson(row.values(), entry.query().plan().columns()));
+        try (OrderedScan scan = new OrderedScan(
+                store, SourceSnapshot.of(catalog, table.name(), ranges), rows -> rows, Parallelism.ALL_CORES)) {
+            for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+                for (EventRow row : tree.processRows(batch.rows(), batch.watermarkNanos())
+                        .getFirst()
+                        .rows()) {
+                    printer.accept(RowFormats.formatJson(
+                            row.values(), entry.query().plan().columns()));
+                }
             }
         }
     }

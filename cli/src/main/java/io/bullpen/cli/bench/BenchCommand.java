@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -83,14 +84,23 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--sample-keys",
             paramLabel = "FRACTION",
-            description = "Verify this fraction of their result keys.")
-    private double keyFraction = 1;
+            description =
+                    "Verify the result keys of this fraction of the source rows. Default: all, or fewer in a long run.")
+    private @Nullable Double keyFraction;
 
     @Option(
             names = "--kill-worker",
             paramLabel = "AFTER",
             description = "Send SIGKILL to one worker this long into a paced feed.")
     private @Nullable Duration workerKillTime;
+
+    @Option(
+            names = "--probe-memory",
+            paramLabel = "AFTER",
+            split = ",",
+            description =
+                    "Measure the workers' live heap at these times of a paced feed. Each forces a full collection.")
+    private List<Duration> memoryProbeTimes = new ArrayList<>();
 
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
@@ -178,6 +188,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(warmUp, defaultWarmUp),
                 sampledQueryCount,
                 keyFraction,
-                workerKillTime);
+                workerKillTime,
+                memoryProbeTimes);
     }
 }

@@ -17,6 +17,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -90,6 +91,6 @@ public final class DemoCommand implements Callable<Integer> {
                 Parallelism.ofThreads(1));
         Workload workload =
                 Workload.readDirectory(directory, Path.of("standard.sql"), Map.of(), Map.of("format", "json"));
-        return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1, null);
+        return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1.0, null, List.of());
     }
 }

@@ -1,49 +1,166 @@
 package io.bullpen.reference.execution;
 
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.reference.expression.BoxedValues;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Discards source rows that cannot affect a selected result key, before they are sorted into event order. */
+/**
+ * Discards source rows that cannot affect a selected result key, before they are sorted into event order. Most rows
+ * cost one lookup of the source columns that determine their keys. Only the others are evaluated.
+ */
 public final class InputSelection {
-    private InputSelection() {}
+    private static final int CACHE_SLOT_COUNT = 1 << 19;
+    private static final int MAX_GROUP_SIZE = 16;
+    private static final long QUERY_BITS = (1L << MAX_GROUP_SIZE) - 1;
+
+    private final List<QueryGroup> groups = new ArrayList<>();
+
+    /** The times at which a reference table changes, and with it the key of a row that is joined to it. */
+    private final long[] changeTimes;
+
+    private record SampledQuery(
+            InputKeys possibleKeys, InputKeys actualKeys, Predicate<List<@Nullable Object>> keyFilter) {
+        boolean mayNeedRow(EventRow row) {
+            List<EventRow> keys = possibleKeys.computeKeys(List.of(row));
+            return !keys.isEmpty()
+                    && BoxedValues.findError(keys.getFirst().values()) == null
+                    && keyFilter.test(Arrays.asList(keys.getFirst().values()));
+        }
+    }
+
+    /**
+     * Queries whose keys depend on the same source columns.
+     *
+     * @param cache a direct-mapped table, because a map of boxed values costs several cache misses per row. An entry has
+     *     the high bits of the hash of those columns, and one bit for each query that may need such rows. A collision of
+     *     the 64-bit hashes could only hide rows from the reference, which fails the comparison.
+     */
+    private record QueryGroup(List<Integer> columnIndexes, List<SampledQuery> queries, AtomicLongArray cache) {}
+
+    private InputSelection(List<SampledQuery> queries, Map<String, ReferenceEntry> references) {
+        queries.stream()
+                .collect(Collectors.groupingBy(query -> query.possibleKeys().getSourceColumnIndexes()))
+                .forEach((indexes, group) -> group.stream()
+                        .gather(Gatherers.windowFixed(MAX_GROUP_SIZE))
+                        .forEach(part ->
+                                groups.add(new QueryGroup(indexes, part, new AtomicLongArray(CACHE_SLOT_COUNT)))));
+        changeTimes = references.values().stream()
+                .flatMap(entry -> entry.changes().stream())
+                .mapToLong(ReferenceEntry.Change::timeNanos)
+                .sorted()
+                .toArray();
+    }
 
     /** Returns a thread-safe function from some rows of one partition to those that {@code queries} need. */
     public static UnaryOperator<List<EventRow>> createSelector(
             List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
-        List<ReferenceQuery> keyQueries = new ArrayList<>();
-        List<Predicate<List<@Nullable Object>>> keyFilters = new ArrayList<>();
+        RowOperators factory = new RowOperators(references);
+        List<SampledQuery> sampled = new ArrayList<>();
         for (ReferenceQuery query : queries) {
             List<KeyedNode> keyedNodes = KeyedNode.listNodes(query.plan());
             if (query.keyFilter() == null || keyedNodes.size() != 1) {
                 return rows -> rows;
             }
-            keyQueries.add(new ReferenceQuery(
-                    keyedNodes.getFirst().buildKeyPlan(), query.startNanos(), query.endNanos(), null));
-            keyFilters.add(query.keyFilter());
+            KeyedNode node = keyedNodes.getFirst();
+            sampled.add(new SampledQuery(
+                    new InputKeys(node, true, factory), new InputKeys(node, false, factory), query.keyFilter()));
         }
-        // No node before the first keyed one has state, so this tree takes rows in any order and on any thread.
-        QueryTree keyTree = new QueryTree(keyQueries, references, Parallelism.CALLING_THREAD);
-        return rows -> {
-            List<RowOutput> keysByQuery = keyTree.processRows(rows, Long.MAX_VALUE);
-            Set<Long> selectedOffsets = new HashSet<>();
-            for (int index = 0; index < keyFilters.size(); index++) {
-                for (EventRow keyRow : keysByQuery.get(index).rows()) {
-                    if (keyFilters.get(index).test(Arrays.asList(keyRow.values()))) {
-                        selectedOffsets.add(keyRow.offset());
+        return new InputSelection(sampled, references)::selectRows;
+    }
+
+    /**
+     * Returns the function from a plan to its result keys in {@code rows}, each with the number of rows that a selector
+     * would evaluate for it. There are none unless the plan has exactly one keyed node.
+     */
+    public static Function<LogicalPlan, Map<List<@Nullable Object>, Integer>> createKeyCounter(
+            List<EventRow> rows, Map<String, ReferenceEntry> references) {
+        RowOperators factory = new RowOperators(references);
+        return plan -> {
+            List<KeyedNode> keyedNodes = KeyedNode.listNodes(plan);
+            Map<List<@Nullable Object>, Integer> rowCounts = new HashMap<>();
+            if (keyedNodes.size() == 1) {
+                for (EventRow key : new InputKeys(keyedNodes.getFirst(), false, factory).computeKeys(rows)) {
+                    if (BoxedValues.findError(key.values()) == null) {
+                        rowCounts.put(Arrays.asList(key.values()), 0);
                     }
                 }
+                for (EventRow key : new InputKeys(keyedNodes.getFirst(), true, factory).computeKeys(rows)) {
+                    rowCounts.computeIfPresent(Arrays.asList(key.values()), (_, count) -> count + 1);
+                }
             }
-            return rows.stream()
-                    .filter(row -> selectedOffsets.contains(row.offset()))
-                    .toList();
+            return rowCounts;
         };
+    }
+
+    private List<EventRow> selectRows(List<EventRow> rows) {
+        Set<Long> selectedOffsets = new HashSet<>();
+        for (QueryGroup group : groups) {
+            long[] entries = new long[rows.size()];
+            Arrays.setAll(entries, index -> findEntry(group, rows.get(index)));
+            for (int bit = 0; bit < group.queries().size(); bit++) {
+                List<EventRow> candidates = new ArrayList<>();
+                for (int index = 0; index < entries.length; index++) {
+                    if ((entries[index] & (1L << bit)) != 0) {
+                        candidates.add(rows.get(index));
+                    }
+                }
+                group.queries()
+                        .get(bit)
+                        .actualKeys()
+                        .computeKeys(candidates)
+                        .forEach(key -> selectedOffsets.add(key.offset()));
+            }
+        }
+        return rows.stream()
+                .filter(row -> selectedOffsets.contains(row.offset()))
+                .toList();
+    }
+
+    private long findEntry(QueryGroup group, EventRow row) {
+        long hash = mixHash(0, Arrays.binarySearch(changeTimes, row.timeNanos()));
+        for (int index : group.columnIndexes()) {
+            hash = mixValue(hash, row.values()[index]);
+        }
+        int slot = (int) hash & (CACHE_SLOT_COUNT - 1);
+        long entry = group.cache().getOpaque(slot);
+        if ((entry & ~QUERY_BITS) != (hash & ~QUERY_BITS)) {
+            entry = hash & ~QUERY_BITS;
+            for (int bit = 0; bit < group.queries().size(); bit++) {
+                entry |= group.queries().get(bit).mayNeedRow(row) ? 1L << bit : 0;
+            }
+            group.cache().setOpaque(slot, entry);
+        }
+        return entry;
+    }
+
+    private static long mixValue(long initialHash, @Nullable Object value) {
+        if (value == null) {
+            return mixHash(initialHash, -1);
+        }
+        String text = value.toString();
+        long hash = mixHash(initialHash, text.length());
+        for (int index = 0; index < text.length(); index++) {
+            hash = mixHash(hash, text.charAt(index));
+        }
+        return hash;
+    }
+
+    private static long mixHash(long hash, long word) {
+        return new SplittableRandom(hash + word).nextLong();
     }
 }

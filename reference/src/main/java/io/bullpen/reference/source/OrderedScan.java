@@ -13,15 +13,23 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a stream once, and returns its final rows in batches that are consecutive intervals of event time. */
-public final class OrderedScan {
+public final class OrderedScan implements AutoCloseable {
     private static final int BATCH_ROW_COUNT = 8192;
-    private static final int PREFETCH_ROW_COUNT = 2048;
+    private static final int PREFETCH_ROW_COUNT = 1024;
+    private static final int MAX_FETCHES_PER_ROUND = 8;
+
+    /** Few enough boxed rows to stay in the processor's cache until the selector has seen them. */
+    private static final int CHUNK_ROW_COUNT = 256;
+
+    /** The next round of fetches runs in the background once no more batches than this are left. */
+    private static final int READ_AHEAD_BATCH_COUNT = 24;
+
     private static final int FETCH_WAIT_MILLIS = 100;
     private static final int MAX_EMPTY_FETCH_COUNT = 1200;
 
@@ -31,6 +39,7 @@ public final class OrderedScan {
     private final Parallelism parallelism;
     private final List<Partition> partitions = new ArrayList<>();
     private final Deque<Batch> batches = new ArrayDeque<>();
+    private @Nullable Supplier<List<Batch>> nextRound;
     private boolean finished;
     private int emptyFetchCount;
 
@@ -59,20 +68,46 @@ public final class OrderedScan {
 
     /** Returns the next batch, or null after the last one, whose watermark is the table watermark of the snapshot. */
     public @Nullable Batch readBatch() {
-        if (batches.isEmpty() && !finished) {
-            List<Integer> unfinished = cursor.listUnfinishedPartitions(source.ranges());
-            List<Integer> completed = cursor.listPartitions(index -> !unfinished.contains(index));
-            completed.forEach(index -> partitions
-                    .get(index)
-                    .classifier()
-                    .applyAdvances(source.ranges().get(index).end()));
-            finished = unfinished.isEmpty();
-            if (!finished) {
-                fetchPartitions(unfinished, findMinimumWatermark(completed));
-            }
-            releaseRows(findMinimumWatermark(cursor.listPartitions(_ -> true)));
+        if (batches.isEmpty()) {
+            startRoundIfDue();
+            finishRound();
         }
+        startRoundIfDue();
         return batches.pollFirst();
+    }
+
+    /** Waits for the fetches in the background, so that the store can be closed. */
+    @Override
+    public void close() {
+        finishRound();
+    }
+
+    private void startRoundIfDue() {
+        if (nextRound == null && !finished && batches.size() <= READ_AHEAD_BATCH_COUNT) {
+            nextRound = parallelism.startTask(this::readRound);
+        }
+    }
+
+    private void finishRound() {
+        Supplier<List<Batch>> round = nextRound;
+        nextRound = null;
+        if (round != null) {
+            batches.addAll(round.get());
+        }
+    }
+
+    private List<Batch> readRound() {
+        List<Integer> unfinished = cursor.listUnfinishedPartitions(source.ranges());
+        List<Integer> completed = cursor.listPartitions(index -> !unfinished.contains(index));
+        completed.forEach(index -> partitions
+                .get(index)
+                .classifier()
+                .applyAdvances(source.ranges().get(index).end()));
+        finished = unfinished.isEmpty();
+        if (!finished) {
+            fetchPartitions(unfinished, findMinimumWatermark(completed));
+        }
+        return releaseRows(findMinimumWatermark(cursor.listPartitions(_ -> true)));
     }
 
     /**
@@ -82,16 +117,20 @@ public final class OrderedScan {
     private void fetchPartitions(List<Integer> unfinished, long limitNanos) {
         long lowestNanos = findMinimumWatermark(unfinished);
         List<Integer> selected = unfinished.stream()
-                .filter(index -> getWatermark(index) == lowestNanos
-                        || partitions.get(index).rows().size() < PREFETCH_ROW_COUNT)
+                .filter(index -> getWatermark(index) == lowestNanos || needsRows(index))
                 .toList();
         Map<Integer, List<Integer>> groups = selected.stream()
                 .collect(Collectors.groupingBy(index -> selected.indexOf(index) % parallelism.getThreadCount()));
         AtomicBoolean advanced = new AtomicBoolean();
         parallelism.forEach(groups.values(), group -> {
-            if (cursor.fetchRecords(
-                    group, FETCH_WAIT_MILLIS, (index, records) -> classifyRecords(index, records, limitNanos))) {
+            List<Integer> remaining = new ArrayList<>(group);
+            for (int fetchCount = 0; fetchCount < MAX_FETCHES_PER_ROUND; fetchCount++) {
+                if (!cursor.fetchRecords(
+                        remaining, FETCH_WAIT_MILLIS, (index, records) -> classifyPage(index, records, limitNanos))) {
+                    break;
+                }
                 advanced.set(true);
+                remaining.removeIf(index -> !needsRows(index));
             }
         });
         emptyFetchCount = advanced.get() ? 0 : emptyFetchCount + 1;
@@ -101,6 +140,18 @@ public final class OrderedScan {
                     "partitions %s of topic \"%s\" cannot be read to their end; a producer's transaction may still be open"
                             .formatted(selected, source.table().topic()),
                     null);
+        }
+    }
+
+    private boolean needsRows(int index) {
+        return cursor.isUnfinished(index, source.ranges())
+                && partitions.get(index).rows().size() < PREFETCH_ROW_COUNT;
+    }
+
+    private void classifyPage(int index, List<CommittedRecord> records, long limitNanos) {
+        for (int start = 0; start < records.size(); start += CHUNK_ROW_COUNT) {
+            classifyRecords(
+                    index, records.subList(start, Math.min(start + CHUNK_ROW_COUNT, records.size())), limitNanos);
         }
     }
 
@@ -119,33 +170,44 @@ public final class OrderedScan {
             }
         }
         rows.removeIf(row -> row.timeNanos() >= limitNanos);
-        for (EventRow row : selector.apply(rows)) {
-            // Every query compares the same few strings, and would otherwise keep copies of them in its state.
-            Arrays.asList(row.values()).replaceAll(value -> value instanceof String text ? text.intern() : value);
-            partition.rows().add(row);
+        List<EventRow> selected = selector.apply(rows);
+        if (selected.size() == rows.size()) {
+            // Without a sample, many queries compare the same few strings, and would keep copies in their state.
+            selected.forEach(row -> Arrays.asList(row.values())
+                    .replaceAll(value -> value instanceof String text ? text.intern() : value));
         }
+        partition.rows().addAll(selected);
     }
 
-    private void releaseRows(long watermarkNanos) {
+    private List<Batch> releaseRows(long watermarkNanos) {
         List<EventRow> released = new ArrayList<>();
         List<RecordOutcome.Excluded> excludedRecords = new ArrayList<>();
-        Predicate<EventRow> isFinal = row -> row.timeNanos() < watermarkNanos;
+        parallelism.forEach(partitions, partition -> {
+            partition.rows().sort(EventRow.EVENT_ORDER);
+            List<EventRow> finalRows = partition.rows().stream()
+                    .takeWhile(row -> row.timeNanos() < watermarkNanos)
+                    .toList();
+            partition.rows().subList(0, finalRows.size()).clear();
+            synchronized (released) {
+                released.addAll(finalRows);
+            }
+        });
         for (Partition partition : partitions) {
-            partition.rows().stream().filter(isFinal).forEach(released::add);
-            partition.rows().removeIf(isFinal);
             excludedRecords.addAll(partition.excludedRecords());
             partition.excludedRecords().clear();
         }
         List<EventRow> rows = parallelism.sortItems(released, EventRow.EVENT_ORDER);
+        List<Batch> round = new ArrayList<>();
         int start = 0;
         for (int end = BATCH_ROW_COUNT; end < rows.size(); end++) {
             if (end - start >= BATCH_ROW_COUNT
                     && rows.get(end).timeNanos() > rows.get(end - 1).timeNanos()) {
-                batches.add(new Batch(rows.subList(start, end), rows.get(end).timeNanos(), List.of()));
+                round.add(new Batch(rows.subList(start, end), rows.get(end).timeNanos(), List.of()));
                 start = end;
             }
         }
-        batches.add(new Batch(rows.subList(start, rows.size()), watermarkNanos, excludedRecords));
+        round.add(new Batch(rows.subList(start, rows.size()), watermarkNanos, excludedRecords));
+        return round;
     }
 
     private long findMinimumWatermark(List<Integer> indexes) {

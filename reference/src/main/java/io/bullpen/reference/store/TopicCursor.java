@@ -29,8 +29,12 @@ public final class TopicCursor {
 
     /** Returns the partitions that are not read to the end of their range in {@code ranges}. */
     public List<Integer> listUnfinishedPartitions(List<OffsetRange> ranges) {
-        return listPartitions(index ->
-                index < ranges.size() && nextOffsets[index] < ranges.get(index).end());
+        return listPartitions(index -> isUnfinished(index, ranges));
+    }
+
+    public boolean isUnfinished(int partition, List<OffsetRange> ranges) {
+        return partition < ranges.size()
+                && nextOffsets[partition] < ranges.get(partition).end();
     }
 
     /**

@@ -8,7 +8,6 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.store.LogRecordStore;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,8 +84,11 @@ public final class OutputVerifier {
         if (sample == null) {
             return queries;
         }
-        Collections.shuffle(queries, new SplittableRandom(sample.seed()));
-        return queries.stream().limit(sample.queryCount()).toList();
+        return QuerySample.drawQueries(
+                queries,
+                query -> query.getNewest().query().plan(),
+                sample.queryCount(),
+                new SplittableRandom(sample.seed()));
     }
 
     private VerificationContext takeSnapshot(List<QueryVersions> queries) {

@@ -16,15 +16,15 @@ final class QueryComparison {
     private final TopicComparison topic;
     private final @Nullable KeySample keySample;
 
-    QueryComparison(VerificationContext context, QueryVersions query) {
+    QueryComparison(VerificationContext context, QueryVersions query, @Nullable KeySample keySample) {
+        this.keySample = keySample;
         this.query = query;
         StandingQuery newest = query.getNewest().query();
         topic = TopicComparison.ofResults(
                 context,
                 query.getTopic(),
                 value -> RowFormats.describeRow(value, newest.plan().columns(), newest.format()));
-        VerificationOptions.Sample sample = context.options().sample();
-        keySample = sample != null && context.options().samplesKeys() ? new KeySample(sample, query.getName()) : null;
+
         if (keySample != null) {
             topic.retainKeys(keySample);
         }

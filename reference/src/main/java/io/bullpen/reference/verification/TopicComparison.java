@@ -5,11 +5,13 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.TopicCursor;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ final class TopicComparison {
 
     private final Map<@Nullable String, Integer> partitionsByKey = new HashMap<>();
     private Predicate<@Nullable String> keyFilter = _ -> true;
+
+    private record KeyedRecord(@Nullable String key, byte[] value, long offset) {}
 
     private TopicComparison(
             VerificationContext context,
@@ -108,7 +112,7 @@ final class TopicComparison {
         matcher.reportUnexpected(ranges);
         while (matcher.getDifference() == null
                 && !cursor.listUnfinishedPartitions(ranges).isEmpty()) {
-            if (cursor.fetchRecords(cursor.listUnfinishedPartitions(ranges), FETCH_WAIT_MILLIS, this::addRecords)) {
+            if (fetchRecords(cursor.listUnfinishedPartitions(ranges), FETCH_WAIT_MILLIS)) {
                 progressNanos = System.nanoTime();
                 matcher.reportUnexpected(ranges);
             } else if (context.hasTimedOut(progressNanos)) {
@@ -126,8 +130,8 @@ final class TopicComparison {
                     !cursor.listUnfinishedPartitions(context.getRanges(topic)).isEmpty();
             List<Integer> drained =
                     cursor.listPartitions(index -> matcher.getUnmatchedCount(index) < MAX_UNMATCHED_COUNT);
-            boolean advanced = cursor.fetchRecords(drained, 0, this::addRecords)
-                    || cursor.fetchRecords(cursor.listPartitions(_ -> true), FETCH_WAIT_MILLIS, this::addRecords);
+            boolean advanced =
+                    fetchRecords(drained, 0) || fetchRecords(cursor.listPartitions(_ -> true), FETCH_WAIT_MILLIS);
             // A live topic always advances, so beyond the snapshot only a match counts as progress.
             if (matcher.getMatchedCount() > matchedCount || (advanced && withinSnapshot)) {
                 progressNanos = System.nanoTime();
@@ -137,35 +141,44 @@ final class TopicComparison {
         }
     }
 
-    private void addRecords(int partition, List<CommittedRecord> records) {
+    /** Returns true if any position advanced. A fetch that waits covers all partitions, so that any record ends it. */
+    private boolean fetchRecords(List<Integer> partitions, int maxWaitMillis) {
+        AtomicBoolean advanced = new AtomicBoolean();
+        List<List<Integer>> groups =
+                maxWaitMillis == 0 ? partitions.stream().map(List::of).toList() : List.of(partitions);
+        context.options().parallelism().forEach(groups, group -> {
+            if (cursor.fetchRecords(
+                    group, maxWaitMillis, (partition, records) -> addRecords(partition, selectRecords(records)))) {
+                advanced.set(true);
+            }
+        });
+        return advanced.get();
+    }
+
+    private List<KeyedRecord> selectRecords(List<CommittedRecord> records) {
+        List<KeyedRecord> selected = new ArrayList<>();
         for (CommittedRecord record : records) {
             byte[] value = Objects.requireNonNullElse(record.value(), NO_VALUE);
-            if (normalizer == null) {
-                addRow(
-                        record.key() == null ? null : new String(record.key(), StandardCharsets.UTF_8),
-                        value,
-                        partition,
-                        record.offset());
-            } else {
-                addSideRecord(normalizer.apply(value), partition, record.offset());
+            String key = record.key() == null ? null : new String(record.key(), StandardCharsets.UTF_8);
+            if (normalizer != null) {
+                key = normalizer.apply(value);
+                value = NO_VALUE;
+            }
+            if (keyFilter.test(key)) {
+                selected.add(new KeyedRecord(key, value, record.offset()));
             }
         }
+        return selected;
     }
 
-    private void addRow(@Nullable String key, byte[] value, int partition, long offset) {
-        if (keyFilter.test(key)) {
-            Integer firstPartition = partitionsByKey.putIfAbsent(key, partition);
+    private synchronized void addRecords(int partition, List<KeyedRecord> records) {
+        for (KeyedRecord record : records) {
+            Integer firstPartition = normalizer == null ? partitionsByKey.putIfAbsent(record.key(), partition) : null;
             if (firstPartition != null && firstPartition != partition) {
                 matcher.reportDifference(
-                        key, "the rows are in two partitions, %d and %d".formatted(firstPartition, partition));
+                        record.key(), "the rows are in two partitions, %d and %d".formatted(firstPartition, partition));
             }
-            matcher.addCommitted(key, value, partition, offset);
-        }
-    }
-
-    private void addSideRecord(String canonicalText, int partition, long offset) {
-        if (keyFilter.test(canonicalText)) {
-            matcher.addCommitted(canonicalText, NO_VALUE, partition, offset);
+            matcher.addCommitted(record.key(), record.value(), partition, record.offset());
         }
     }
 }

@@ -21,8 +21,8 @@ public record VerificationOptions(
             new VerificationOptions(Duration.ZERO, List.of(), null, true, Parallelism.CALLING_THREAD);
 
     /**
-     * A random choice of {@code queryCount} queries. In each, it has {@code keyFraction} of the result keys and the first
-     * key that is read, so that a query with few keys is not skipped. Error records are compared only if all keys are.
+     * A random choice of {@code queryCount} queries. In each, it has the result keys of about {@code keyFraction} of the
+     * source rows, more in a short source, and at least one. Error records are compared only if all keys are.
      */
     public record Sample(int queryCount, double keyFraction, long seed) {
         public Sample {

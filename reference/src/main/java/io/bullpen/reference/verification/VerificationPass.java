@@ -12,6 +12,7 @@ import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.execution.RowOutput;
 import io.bullpen.reference.source.OrderedScan;
+import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.source.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,15 +48,18 @@ final class VerificationPass {
         this.sideOutputs = sideOutputs;
         parallelism = context.options().parallelism();
         table = candidates.getFirst().findStream();
-        candidates.forEach(query -> queries.add(new QueryComparison(context, query)));
         Catalog catalog = context.catalog();
+        SourceSnapshot source = SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()));
+        KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, source) : null;
+        candidates.forEach(query ->
+                queries.add(new QueryComparison(context, query, sampler == null ? null : sampler.drawSample(query))));
         List<ReferenceQuery> referenceQueries = queries.stream()
                 .flatMap(QueryComparison::streamReferenceQueries)
                 .toList();
         tree = new QueryTree(referenceQueries, catalog.references(), parallelism);
         scan = new OrderedScan(
                 context.store(),
-                SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic())),
+                source,
                 InputSelection.createSelector(referenceQueries, catalog.references()),
                 parallelism);
         errors = context.options().samplesKeys()
@@ -66,18 +71,26 @@ final class VerificationPass {
 
     /** Compares the first candidates, at least one, and stops early at a difference. The report names those compared. */
     VerificationReport compareOutput(BooleanSupplier isMemoryLow) {
-        for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
-            compareBatch(batch);
-            if (!listDifferences().isEmpty()) {
-                return buildReport();
+        try (scan) {
+            Supplier<Boolean> outputMatches = () -> true;
+            for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+                // One batch is compared while the next one is computed.
+                List<RowOutput> outputs = tree.processRows(batch.rows(), batch.watermarkNanos());
+                if (!outputMatches.get()) {
+                    break;
+                }
+                if (queries.size() > 1 && isMemoryLow.getAsBoolean()) {
+                    retainQueries(queries.size() / 2);
+                }
+                List<RecordOutcome.Excluded> excludedRecords = batch.excludedRecords();
+                outputMatches = parallelism.startTask(() -> compareBatch(outputs.iterator(), excludedRecords));
             }
-            if (queries.size() > 1 && isMemoryLow.getAsBoolean()) {
-                retainQueries(queries.size() / 2);
+            if (outputMatches.get()) {
+                parallelism.forEach(listTopics(), TopicComparison::awaitAllRecords);
+                checkRemainders();
             }
+            return buildReport();
         }
-        parallelism.forEach(listTopics(), TopicComparison::awaitAllRecords);
-        checkRemainders();
-        return buildReport();
     }
 
     private void retainQueries(int queryCount) {
@@ -90,9 +103,8 @@ final class VerificationPass {
         }
     }
 
-    private void compareBatch(OrderedScan.Batch batch) {
-        Iterator<RowOutput> outputs =
-                tree.processRows(batch.rows(), batch.watermarkNanos()).iterator();
+    /** Returns true if no difference is known. */
+    private boolean compareBatch(Iterator<RowOutput> outputs, List<RecordOutcome.Excluded> excludedRecords) {
         Map<Integer, RowOutput> outputsById = new HashMap<>();
         for (StandingQuery version : listVersions()) {
             RowOutput output = outputs.next();
@@ -101,8 +113,9 @@ final class VerificationPass {
         }
         parallelism.forEach(queries, query -> query.compareRows(id -> Objects.requireNonNull(outputsById.get(id))));
         if (sideOutputs != null) {
-            sideOutputs.compareRecords(batch.excludedRecords());
+            sideOutputs.compareRecords(excludedRecords);
         }
+        return listDifferences().isEmpty();
     }
 
     private void compareErrors(StandingQuery version, List<RemovedRow> removedRows) {

@@ -1,0 +1,96 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.data.Column;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Computes the result key that each source row contributes to. It has no state, so any thread may call it. */
+final class InputKeys {
+    private final List<RowOperator> operators;
+    private final List<Integer> sourceColumnIndexes = new ArrayList<>();
+
+    /**
+     * {@code node} must be the first keyed node of its plan. With {@code ignoresConditions}, rows that the plan would
+     * drop get a key too, so that the outcome depends on as few columns as possible.
+     */
+    InputKeys(KeyedNode node, boolean ignoresConditions, RowOperators factory) {
+        LogicalPlan plan = node.buildKeyPlan();
+        List<LogicalNode> nodes = plan.listNodes();
+        if (ignoresConditions) {
+            LogicalNode input = pruneNode(node.input(), collectNames(node.keys()));
+            nodes = new LogicalPlan(new LogicalNode.Project(input, plan.root().columns()), plan.columns()).listNodes();
+        }
+        operators = nodes.stream()
+                .map(step -> factory.createOperator(step, Long.MIN_VALUE))
+                .toList();
+    }
+
+    /** Returns the source columns that determine the key, if conditions are ignored. */
+    List<Integer> getSourceColumnIndexes() {
+        return sourceColumnIndexes;
+    }
+
+    /** Returns the rows that reach the keyed node, with their keys as their values. */
+    List<EventRow> computeKeys(List<EventRow> sourceRows) {
+        List<EventRow> rows = sourceRows;
+        for (RowOperator operator : operators) {
+            RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>());
+            operator.processRows(rows, Long.MAX_VALUE, output);
+            rows = output.rows();
+        }
+        return rows;
+    }
+
+    /** Returns the part of {@code node} that computes the columns in {@code names}. */
+    private LogicalNode pruneNode(LogicalNode node, Set<String> names) {
+        return switch (node) {
+            case LogicalNode.Scan scan -> {
+                List<Column> columns = scan.table().columns();
+                IntStream.range(0, columns.size())
+                        .filter(index -> names.contains(columns.get(index).name()))
+                        .forEach(sourceColumnIndexes::add);
+                yield scan;
+            }
+            case LogicalNode.Filter filter -> pruneNode(filter.input(), names);
+            case LogicalNode.Project project -> {
+                List<NamedExpression> columns = project.columns().stream()
+                        .filter(column -> names.contains(column.name()))
+                        .toList();
+                yield new LogicalNode.Project(
+                        pruneNode(project.input(), collectNames(RowOperators.listExpressions(columns))), columns);
+            }
+            case LogicalNode.LookupJoin join
+            when Collections.disjoint(names, join.columnNames()) -> pruneNode(join.input(), names);
+            case LogicalNode.LookupJoin join -> {
+                Set<String> inputNames = collectNames(join.keys());
+                names.stream()
+                        .filter(name -> !join.columnNames().contains(name))
+                        .forEach(inputNames::add);
+                yield new LogicalNode.LookupJoin(
+                        pruneNode(join.input(), inputNames),
+                        join.table(),
+                        join.keys(),
+                        join.columnNames(),
+                        join.outer());
+            }
+            default -> throw new IllegalArgumentException("a keyed node precedes the first keyed node: " + node);
+        };
+    }
+
+    private static Set<String> collectNames(List<Expression> expressions) {
+        return Expressions.collectColumns(expressions).stream()
+                .map(ColumnReference::name)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+}
