@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The output of planned and executed SQL equals that of the reference executor, whatever the steps, task counts,
+ * The output of fixed query sets equals that of the reference executor, whatever the steps, task counts,
  * strategies, restores and plan changes. {@code -DfirstSeed=N} and {@code -DseedCount=N} select other seeds.
  */
 class ReferenceEquivalenceTest {
@@ -53,13 +53,6 @@ class ReferenceEquivalenceTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void runsRandomQueriesOverRandomSchemas(int seed) {
-        Workload workload = Workload.generateRandom(seed, 40, 400);
-        checkWorkload(seed % 3 == 2 ? workload.withPartitioning(0) : workload, new Random(Hashing.mixWord(seed)));
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
     void runsQueriesWhoseOperatorsCannotBeDeferred(int seed) throws IOException {
         // These cases arise only under some strategies, so each seed draws several scenarios.
         for (int draw = 0; draw < 8; draw++) {
@@ -88,30 +81,12 @@ class ReferenceEquivalenceTest {
                 .allMatch(removed -> removed.error() == EvaluationError.RESULT_TOO_LARGE)
                 .extracting(ReferenceExecutor.RowError::offset)
                 .containsExactlyInAnyOrder(6L, 7L);
-        checkWorkload(workload, random);
+        new Scenario(workload, random).checkEngineOutput();
     }
 
     private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {
         Random random = new Random(Hashing.mixWord(seed));
         Workload workload = new TradeWorkloads(random).createWorkload(queryFile, rowCount);
-        checkWorkload(seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload, random);
-    }
-
-    private static void checkWorkload(Workload workload, Random random) {
-        Scenario scenario = new Scenario(workload, random);
-
-        CollectedOutput output = new GraphDriver(workload.stream(), scenario, random).runScenario();
-
-        for (Scenario.Lifetime lifetime : scenario.getLifetimes()) {
-            StandingQuery query = lifetime.query();
-            String label = "%s with strategy %s from %d to %d: %.2000s"
-                    .formatted(
-                            query.name(),
-                            query.strategy(),
-                            query.startNanos(),
-                            lifetime.endNanos(),
-                            workload.queriesByName().get(query.name()).text());
-            output.assertEqualTo(label, query, scenario.executeReference(lifetime));
-        }
+        new Scenario(seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload, random).checkEngineOutput();
     }
 }

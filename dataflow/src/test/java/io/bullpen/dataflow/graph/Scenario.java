@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.Vector;
@@ -39,6 +42,7 @@ final class Scenario {
     private final List<EventRow> rows;
     private final List<Lifetime> lifetimes = new ArrayList<>();
     private final NavigableSet<Long> changeTimes = new TreeSet<>();
+    private final NavigableMap<Long, List<List<Object>>> referenceVersions = new TreeMap<>();
     private final ReferenceEntry reference;
 
     /** A query that runs from its start until {@code endNanos}. */
@@ -52,12 +56,10 @@ final class Scenario {
                 .sorted(EventRow.EVENT_ORDER)
                 .toList();
         LongStream.generate(this::drawTime).limit(random.nextInt(6)).forEach(changeTimes::add);
-        Stream<Long> reloadTimes = changeTimes.stream().filter(_ -> random.nextBoolean());
+        Stream.concat(Stream.of(Long.MIN_VALUE), changeTimes.stream().filter(_ -> random.nextBoolean()))
+                .forEach(timeNanos -> referenceVersions.put(timeNanos, workload.referenceVersions().get()));
         reference = new ReferenceEntry(
-                workload.reference(),
-                Stream.concat(Stream.of(Long.MIN_VALUE), reloadTimes)
-                        .map(this::drawReload)
-                        .toList());
+                workload.reference(), referenceVersions.keySet().stream().map(this::createReload).toList());
         workload.queriesByName().forEach(this::drawLifetimes);
     }
 
@@ -73,6 +75,11 @@ final class Scenario {
     /** Returns the times at which the queries or the reference table change. */
     NavigableSet<Long> getChangeTimes() {
         return changeTimes;
+    }
+
+    /** Returns the boxed rows of the reference table, by the time from which they are valid. */
+    NavigableMap<Long, List<List<Object>>> getReferenceVersions() {
+        return referenceVersions;
     }
 
     long getEndNanos() {
@@ -126,7 +133,27 @@ final class Scenario {
         return Map.of(reference.table().name(), reference.computeRows(timeNanos));
     }
 
-    ReferenceExecutor.Result executeReference(Lifetime lifetime) {
+    /** Runs the engine, asserts that its output equals the reference's, and returns the rows of each lifetime by query ID. */
+    List<List<List<Object>>> checkEngineOutput() {
+        CollectedOutput output = new GraphDriver(workload.stream(), this, random).runScenario();
+        List<List<List<Object>>> rowsByQueryId = new ArrayList<>();
+        for (Lifetime lifetime : lifetimes) {
+            StandingQuery query = lifetime.query();
+            String label = "%s with strategy %s from %d to %d: %.3000s"
+                    .formatted(
+                            query.name(),
+                            query.strategy(),
+                            query.startNanos(),
+                            lifetime.endNanos(),
+                            workload.queriesByName().get(query.name()).text());
+            ReferenceExecutor.Result expected = executeReference(lifetime);
+            output.assertEqualTo(label, query, expected);
+            rowsByQueryId.add(expected.rows());
+        }
+        return rowsByQueryId;
+    }
+
+    private ReferenceExecutor.Result executeReference(Lifetime lifetime) {
         return ReferenceExecutor.of(lifetime.query().plan())
                 .withReference(reference)
                 .withStart(lifetime.query().startNanos())
@@ -147,8 +174,8 @@ final class Scenario {
         return EventRow.ofSource((Long) values.get(stream.timeColumnIndex()), partition, offset, values.toArray());
     }
 
-    private ReferenceEntry.Change drawReload(long timeNanos) {
-        List<List<String>> texts = workload.referenceVersions().get().stream()
+    private ReferenceEntry.Change createReload(long timeNanos) {
+        List<List<String>> texts = referenceVersions.get(timeNanos).stream()
                 .map(row ->
                         row.stream().map(value -> Objects.toString(value, null)).toList())
                 .toList();

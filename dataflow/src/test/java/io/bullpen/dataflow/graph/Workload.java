@@ -20,22 +20,6 @@ record Workload(
         Supplier<List<List<Object>>> referenceVersions) {
     static final int PARTITION_COUNT = 6;
 
-    static Workload generateRandom(long seed, int queryCount, int rowCount) {
-        RandomWorkload generator = new RandomWorkload(seed, WorkloadProfile.FULL);
-        Map<String, SqlText> queries = new LinkedHashMap<>();
-        while (queries.size() < queryCount) {
-            queries.put(
-                    "query_" + queries.size(),
-                    SqlText.of(generator.generateQuery().sql()));
-        }
-        return new Workload(
-                generator.getStream(),
-                generator.getReference(),
-                queries,
-                generator.generateRows(rowCount),
-                generator::generateReferenceRows);
-    }
-
     /** Declares the stream {@code 'partitioned-by'} a column, and omits the rows that this would reject. */
     Workload withPartitioning(int columnIndex) {
         var partitioning = new SourcePartitioning(columnIndex, SourcePartitioning.Partitioner.MURMUR2, PARTITION_COUNT);

@@ -1,4 +1,12 @@
-package io.bullpen.reference;
+package io.bullpen.dataflow.graph;
+
+import java.util.concurrent.TimeUnit;
+
+import java.util.Arrays;
+import io.bullpen.reference.execution.EventRow;
+import java.util.NavigableMap;
+import java.util.stream.Stream;
+import io.bullpen.plan.table.Table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +18,8 @@ import io.bullpen.fixtures.RandomWorkload;
 import io.bullpen.fixtures.WorkloadProfile;
 import java.math.BigDecimal;
 import java.sql.Connection;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -26,10 +36,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares the reference with DuckDB on random schemas, rows and queries. {@code -Dseeds=N} runs more of them. */
-class DuckDbComparisonTest {
-    private static final int ROW_COUNT = 200;
-    private static final int QUERY_COUNT = 20;
+/** Runs the queries of a scenario on DuckDB, over the same rows, reference table versions and lifetimes. */
+final class DuckDbOracle implements AutoCloseable {
     private static final double DOUBLE_TOLERANCE = 1e-9;
 
     /** DuckDB divides decimals as doubles, so exact quotients are computed from integers. */
@@ -45,55 +53,62 @@ class DuckDbComparisonTest {
               list_reduce(list_filter(l, lambda x: x IS NOT NULL), lambda mean, x: alpha * x + (1 - alpha) * mean) END;
             """;
 
-    static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("seeds", 20));
-    }
+    private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+    private final Statement statement = connection.createStatement();
 
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void equalsDuckDb(long seed) throws SQLException {
-        RandomWorkload workload = new RandomWorkload(seed, WorkloadProfile.PORTABLE);
-        List<List<Object>> rows = workload.generateRows(ROW_COUNT);
-        List<List<Object>> referenceRows = workload.generateReferenceRows();
-        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-                Statement statement = connection.createStatement()) {
-            statement.execute(SETUP);
-            loadTable(statement, "arrivals", workload.getStream().columns(), rows);
-            loadTable(statement, "labels", workload.getReference().columns(), referenceRows);
-            statement.execute(
-                    "CREATE TABLE events AS SELECT *, row_number() OVER (ORDER BY ts, rowid) AS seq FROM arrivals");
-            int comparedCount = 0;
-            for (int index = 0; index < QUERY_COUNT; index++) {
-                RandomQuery query = index % 4 == 0 ? workload.generateExpressionQuery(3) : workload.generateQuery();
-                ReferenceExecutor.Result result = ReferenceExecutor.of(query.plan())
-                        .withReference(workload.getReference(), referenceRows)
-                        .executeValues(rows);
-                assertThat(result.errors()).as("%s", query.sql()).isEmpty();
-                assertEqualRows(query, result.rows(), runQuery(statement, query));
-                comparedCount += result.rows().size();
-            }
-            assertThat(comparedCount).isGreaterThan(ROW_COUNT * QUERY_COUNT / 4);
+    DuckDbOracle(Workload workload, Scenario scenario) throws SQLException {
+        statement.execute(SETUP);
+        List<List<Object>> events = new ArrayList<>();
+        for (EventRow row : scenario.getRows()) {
+            events.add(appendElements(Arrays.asList(row.values()), row.timeNanos(), events.size()));
         }
+        loadTable("all_events", appendColumns(workload.stream(), "time_nanos", "seq"), events);
+        statement.execute("""
+                CREATE VIEW events AS FROM all_events
+                WHERE getvariable('start_nanos') <= time_nanos AND time_nanos < getvariable('end_nanos')
+                """);
+
+        List<List<Object>> labels = new ArrayList<>();
+        NavigableMap<Long, List<List<Object>>> versions = scenario.getReferenceVersions();
+        versions.forEach((startNanos, rows) -> {
+            long endNanos = Objects.requireNonNullElse(versions.higherKey(startNanos), Long.MAX_VALUE);
+            rows.forEach(row -> labels.add(appendElements(row, startNanos, endNanos)));
+        });
+        loadTable("labels", appendColumns(workload.reference(), "valid_from", "valid_to"), labels);
     }
 
-    private static void assertEqualRows(RandomQuery query, List<List<Object>> actual, List<List<Object>> expected) {
+    /** Asserts that {@code actual} equals DuckDB's result of {@code query} during {@code lifetime}, in event order. */
+    void assertEqualRows(RandomQuery query, Scenario.Lifetime lifetime, List<List<Object>> actual) throws SQLException {
+        statement.execute("SET VARIABLE start_nanos = %d; SET VARIABLE end_nanos = %d"
+                .formatted(lifetime.query().startNanos(), lifetime.endNanos()));
+        List<List<Object>> expected = runQuery(query);
+
         assertThat(actual.size()).as("row count of %s", query.sql()).isEqualTo(expected.size());
         for (int row = 0; row < actual.size(); row++) {
             for (int column = 0; column < actual.get(row).size(); column++) {
                 Object actualValue = actual.get(row).get(column);
                 Object expectedValue = expected.get(row).get(column);
                 if (!areEqual(actualValue, expectedValue)) {
+                    String name = query.plan().columns().get(column).name();
                     throw new AssertionError("row %d has %s = %s, but DuckDB has %s%n%s%n%s"
-                            .formatted(
-                                    row,
-                                    query.plan().columns().get(column).name(),
-                                    actualValue,
-                                    expectedValue,
-                                    actual.get(row),
-                                    query.sql()));
+                            .formatted(row, name, actualValue, expectedValue, actual.get(row), query.sql()));
                 }
             }
         }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+
+    private static List<Column> appendColumns(Table table, String firstName, String secondName) {
+        return appendElements(
+                table.columns(), new Column(firstName, SqlType.BIGINT, false), new Column(secondName, SqlType.BIGINT, false));
+    }
+
+    private static <T> List<T> appendElements(List<T> list, T first, T second) {
+        return Stream.concat(list.stream(), Stream.of(first, second)).toList();
     }
 
     private static boolean areEqual(Object actual, Object expected) {
@@ -105,30 +120,40 @@ class DuckDbComparisonTest {
                 : Objects.equals(actual, expected);
     }
 
-    private static void loadTable(Statement statement, String name, List<Column> columns, List<List<Object>> rows)
+    private void loadTable(String name, List<Column> columns, List<List<Object>> rows)
             throws SQLException {
         statement.execute(columns.stream()
                 .map(column -> column.name() + " "
                         + (column.type().kind() == TypeKind.TIMESTAMP ? "TIMESTAMP" : column.type()))
                 .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (", ")")));
-        if (!rows.isEmpty()) {
-            statement.execute(rows.stream()
-                    .map(row -> IntStream.range(0, row.size())
-                            .mapToObj(index -> formatLiteral(
-                                    row.get(index), columns.get(index).type()))
-                            .collect(Collectors.joining(", ", "(", ")")))
-                    .collect(Collectors.joining(", ", "INSERT INTO " + name + " VALUES ", "")));
+        try (DuckDBAppender appender = connection.unwrap(DuckDBConnection.class).createAppender(name)) {
+            for (List<Object> row : rows) {
+                appender.beginRow();
+                for (int index = 0; index < row.size(); index++) {
+                    appendValue(appender, row.get(index), columns.get(index).type());
+                }
+                appender.endRow();
+            }
         }
     }
 
-    private static String formatLiteral(Object value, SqlType type) {
+    private static void appendValue(DuckDBAppender appender, Object value, SqlType type) throws SQLException {
         if (value == null) {
-            return "NULL";
+            appender.appendNull();
+            return;
         }
-        return "'" + (type.kind() == TypeKind.TIMESTAMP ? Instant.EPOCH.plusNanos((Long) value) : value) + "'";
+        switch (type.kind()) {
+            case BOOLEAN -> appender.append((boolean) value);
+            case INT -> appender.append(Math.toIntExact((long) value));
+            case BIGINT, INTERVAL -> appender.append((long) value);
+            case DOUBLE -> appender.append((double) value);
+            case DECIMAL -> appender.append((BigDecimal) value);
+            case VARCHAR -> appender.append((String) value);
+            case TIMESTAMP -> appender.appendEpochMicros(TimeUnit.NANOSECONDS.toMicros((long) value));
+        }
     }
 
-    private static List<List<Object>> runQuery(Statement statement, RandomQuery query) {
+    private List<List<Object>> runQuery(RandomQuery query) {
         List<List<Object>> rows = new ArrayList<>();
         try (ResultSet results = statement.executeQuery(query.duckDbSql())) {
             while (results.next()) {

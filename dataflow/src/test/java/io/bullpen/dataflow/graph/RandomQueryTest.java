@@ -1,0 +1,89 @@
+package io.bullpen.dataflow.graph;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import io.bullpen.data.Hashing;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import io.bullpen.fixtures.RandomQuery;
+import io.bullpen.fixtures.RandomWorkload;
+import io.bullpen.sql.SqlText;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.fixtures.WorkloadProfile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+/**
+ * Compares the engine, the reference executor and DuckDB on random schemas, rows and queries. Each seed also draws the
+ * strategies, split keys, steps, task counts, restores and plan changes. {@code -DfirstSeed=N} and {@code -DseedCount=N}
+ * select other seeds.
+ */
+class RandomQueryTest {
+    private static final int QUERY_COUNT = 24;
+    private static final int ROW_COUNT = 400;
+
+    static IntStream listSeeds() {
+        int firstSeed = Integer.getInteger("firstSeed", 0);
+        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsReferenceAndDuckDb(int seed) throws SQLException {
+        RandomWorkload generator = new RandomWorkload(seed, WorkloadProfile.PORTABLE);
+        Map<String, RandomQuery> queriesByName = generateQueries(generator, QUERY_COUNT);
+        Workload workload = createWorkload(seed, generator, queriesByName, ROW_COUNT);
+        Scenario scenario = new Scenario(workload, new Random(Hashing.mixWord(seed)));
+
+        List<List<List<Object>>> rowsByQueryId = scenario.checkEngineOutput();
+
+        try (DuckDbOracle oracle = new DuckDbOracle(workload, scenario)) {
+            for (Scenario.Lifetime lifetime : scenario.getLifetimes()) {
+                StandingQuery query = lifetime.query();
+                oracle.assertEqualRows(queriesByName.get(query.name()), lifetime, rowsByQueryId.get(query.id()));
+            }
+        }
+        assertThat(rowsByQueryId).anyMatch(rows -> !rows.isEmpty());
+    }
+
+    /** DuckDB fails a whole query on an evaluation error, and has other limits of precision, so it is omitted here. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsReferenceOnExtremeValuesAndErrors(int seed) {
+        // Every eighth seed has fewer queries, and steps of several batches.
+        int scale = seed % 8 == 7 ? 6 : 1;
+        RandomWorkload generator = new RandomWorkload(seed, WorkloadProfile.FULL);
+        Workload workload =
+                createWorkload(seed, generator, generateQueries(generator, QUERY_COUNT / scale), ROW_COUNT * scale);
+
+        new Scenario(workload, new Random(Hashing.mixWord(seed))).checkEngineOutput();
+    }
+
+    private static Map<String, RandomQuery> generateQueries(RandomWorkload generator, int minimumCount) {
+        Map<String, RandomQuery> queriesByName = new LinkedHashMap<>();
+        while (queriesByName.size() < minimumCount) {
+            List<RandomQuery> queries = new ArrayList<>(generator.generateSimilarQueries(3));
+            Collections.addAll(queries, generator.generateQuery(), generator.generateQuery(), generator.generateExpressionQuery(3));
+            queries.forEach(query -> queriesByName.put("query_" + queriesByName.size(), query));
+        }
+        return queriesByName;
+    }
+
+    private static Workload createWorkload(
+            int seed, RandomWorkload generator, Map<String, RandomQuery> queriesByName, int rowCount) {
+        Map<String, SqlText> textsByName = new LinkedHashMap<>();
+        queriesByName.forEach((name, query) -> textsByName.put(name, SqlText.of(query.sql())));
+        Workload workload = new Workload(
+                generator.getStream(),
+                generator.getReference(),
+                textsByName,
+                generator.generateRows(rowCount),
+                generator::generateReferenceRows);
+        return seed % 3 == 2 ? workload.withPartitioning(0) : workload;
+    }
+}
