@@ -4,10 +4,8 @@ import io.bullpen.kafka.client.ClientSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MetadataCache;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -16,9 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -61,13 +57,9 @@ final class TopicCreator {
         }
         try {
             List<String> topics = requestCreation(creations);
-            Map<TopicPartition, OffsetSpec> partitions = session.callWithRetries(() -> checkPropagation(topics));
+            session.runWithRetries(() -> checkPropagation(topics));
             // A leader answers only after it has created the partition's log.
-            admin.listOffsets(partitions)
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+            topics.forEach(topic -> new OffsetLister(session, topic).listRanges());
             creations.forEach(creation -> creation.result().complete(null));
         } catch (RuntimeException e) {
             creations.forEach(creation -> creation.onFailure(e));
@@ -96,21 +88,15 @@ final class TopicCreator {
         return List.copyOf(topics);
     }
 
-    /** Returns the partitions of {@code topics} if every broker knows them and their leaders. */
-    private Map<TopicPartition, OffsetSpec> checkPropagation(List<String> topics) {
+    /** Throws a retriable exception unless every broker knows {@code topics} and their leaders. */
+    private void checkPropagation(List<String> topics) {
         MetadataCache metadata = session.getMetadata();
-        Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
         for (Node broker :
                 metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).brokers()) {
             MetadataResponse response = metadata.fetchMetadata(broker, topics);
             if (!response.errors().isEmpty()) {
                 throw new LeaderNotAvailableException("broker %d reports %s".formatted(broker.id(), response.errors()));
             }
-            for (var topic : response.topicMetadata()) {
-                topic.partitionMetadata()
-                        .forEach(partition -> partitions.put(partition.topicPartition, OffsetSpec.latest()));
-            }
         }
-        return partitions;
     }
 }

@@ -11,7 +11,14 @@ import java.util.List;
 
 /** Binds queries and expressions to table definitions. */
 public final class QueryTranslator {
+    static {
+        var _ = translateExpression(SqlText.of("ABS(1) + 1"), "", List.of(), SqlType.BIGINT);
+    }
+
     private QueryTranslator() {}
+
+    /** Runs the initializer, which loads Calcite. That would otherwise take most of the first statement's time. */
+    public static void loadParser() {}
 
     /** Translates the SELECT of a standing query. */
     public static LogicalPlan translateQuery(SqlText query, Collection<? extends Table> tables) {

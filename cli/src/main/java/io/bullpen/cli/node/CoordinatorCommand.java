@@ -10,6 +10,7 @@ import io.bullpen.pgwire.PgServer;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.SqlEngine;
+import io.bullpen.sql.QueryTranslator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
@@ -59,6 +60,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                         coordinator, engine, environment.log(), environment.namespace(), InstantSource.system()),
                 authenticator);
         coordinator.start();
+        Thread.ofPlatform().name("parser-loader").daemon().start(QueryTranslator::loadParser);
         return lifecycle.runUntilSignal("coordinator %s with SQL on %s:%d".formatted(id, host, sqlPort), () -> {
             sqlServer.close();
             coordinator.close();

@@ -36,8 +36,8 @@ final class DataflowMerger {
     private static final int FIRST_TIMEOUT_MILLIS = 1000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
-    /** Failed attempts delay the primary for at most the inverse of this share of the time. */
-    private static final int BACKOFF_PER_TIMEOUT = 10;
+    /** It quadruples when the timeout doubles, so failed attempts delay the primary for a falling share of the time. */
+    private static final long FIRST_BACKOFF_MILLIS = 2000;
 
     private final ClusterControl control;
     private final NodeEnvironment environment;
@@ -89,7 +89,8 @@ final class DataflowMerger {
                 && status.isRunning(primary)
                 && sourceNanos >= primary.startNanos()
                 && sourceNanos + MAX_LAG_NANOS >= status.findCommittedNanos(primary)
-                && hasCommittedSideOutputs(source, status.findCheckpoint(source));
+                // The checkpoint of the merge normally commits them, so only a retry waits for an earlier one.
+                && (failureCount == 0 || hasCommittedSideOutputs(source, status.findCheckpoint(source)));
     }
 
     private static boolean hasCommittedSideOutputs(DataflowEntry source, ReplayMark checkpoint) {
@@ -117,12 +118,10 @@ final class DataflowMerger {
     /** Reads the position topic, because a heartbeat would report the checkpoint up to 400 ms later. */
     private CompletableFuture<?> resolveMerge(DataflowEntry primary, Merge merge) {
         DataflowEntry source = control.getCatalog().dataflows().get(merge.sourceId());
-        long timeoutMillis = (long) FIRST_TIMEOUT_MILLIS << Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
+        long timeoutMillis = (long) FIRST_TIMEOUT_MILLIS << countDoublings();
         long remainingMillis = proposedMillis + timeoutMillis - term.getElapsedMillis();
         if (source == null || remainingMillis <= 0) {
-            LOGGER.info("Canceling the merge of dataflow {} into dataflow {}", merge.sourceId(), primary.id());
-            nextAttemptMillis = term.getElapsedMillis() + BACKOFF_PER_TIMEOUT * timeoutMillis;
-            return removeMerge(primary, merge).thenRunAsync(() -> failureCount++, term);
+            return cancelMerge(primary, merge);
         }
         CompletableFuture<Optional<Checkpoint>> timeout = new CompletableFuture<>();
         term.schedule(remainingMillis, () -> timeout.complete(Optional.empty()));
@@ -133,9 +132,31 @@ final class DataflowMerger {
                         timeout,
                         last -> last.filter(
                                 checkpoint -> checkpoint.position().equals(Position.atTime(merge.timeNanos()))))
-                .thenCompose(checkpoint -> checkpoint.isPresent()
-                        ? completeMerge(primary, merge, checkpoint.get())
-                        : CompletableFuture.completedFuture(control.getCatalog()));
+                .thenComposeAsync(
+                        checkpoint -> {
+                            if (checkpoint.isEmpty()) {
+                                return CompletableFuture.completedFuture(control.getCatalog());
+                            }
+                            var mark = new ReplayMark(
+                                    source.id(),
+                                    merge.timeNanos(),
+                                    checkpoint.get().replayPoints());
+                            return hasCommittedSideOutputs(source, mark)
+                                    ? completeMerge(primary, merge, checkpoint.get())
+                                    : cancelMerge(primary, merge);
+                        },
+                        term);
+    }
+
+    private int countDoublings() {
+        return Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
+    }
+
+    private CompletableFuture<Catalog> cancelMerge(DataflowEntry primary, Merge merge) {
+        LOGGER.info("Canceling the merge of dataflow {} into dataflow {}", merge.sourceId(), primary.id());
+        nextAttemptMillis = term.getElapsedMillis() + (FIRST_BACKOFF_MILLIS << (2 * countDoublings()));
+        failureCount++;
+        return removeMerge(primary, merge);
     }
 
     /** The source needs no fence: its output up to the checkpoint is committed, and it starts no further step. */

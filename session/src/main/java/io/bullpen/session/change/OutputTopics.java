@@ -4,12 +4,15 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.sql.Statement;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes the topics of results and side outputs. Only {@code PURGE} deletes a topic that has records. */
@@ -18,9 +21,13 @@ final class OutputTopics {
 
     private OutputTopics() {}
 
-    static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
-        String topic = context.namespace().getResultTopic(draft.name());
-        return deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, draft.name())
+    /** Starts to look up the result topic of query {@code name}, and returns the function that creates it. */
+    static Function<QueryDraft, CompletableFuture<Void>> prepareResultTopic(ChangeContext context, String name) {
+        String topic = context.namespace().getResultTopic(name);
+        CompletableFuture<Optional<TopicDescription>> lookup = context.log().describeTopic(topic);
+        return draft -> lookup.thenCompose(existing -> existing.isEmpty()
+                        ? CompletableFuture.allOf()
+                        : deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, name))
                 .thenCompose(_ -> context.log()
                         .createTopic(
                                 topic,

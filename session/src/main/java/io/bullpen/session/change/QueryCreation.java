@@ -15,7 +15,6 @@ import io.bullpen.sql.Statement;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** {@code CREATE QUERY}: creates the result topic and starts the first version. */
 final class QueryCreation {
@@ -31,6 +30,22 @@ final class QueryCreation {
         if (existing.isPresent() && statement.ifNotExists()) {
             return context.skipStatement("query \"%s\" already exists".formatted(statement.name()));
         }
+        if (existing.isPresent() && statement.orReplace()) {
+            return planQuery(context, statement, sampler, _ -> CompletableFuture.allOf())
+                    .thenCompose(draft -> QueryReplacement.replaceQuery(context, existing.get(), draft));
+        }
+        TableChanges.checkNameIsFree(context.catalog(), statement.name());
+        QueryRemoval.checkHasEnded(context.catalog(), statement.name());
+        return planQuery(context, statement, sampler, OutputTopics.prepareResultTopic(context, statement.name()))
+                .thenCompose(draft -> startFirstVersion(context, draft, owner, tails));
+    }
+
+    /** Compares the strategies while {@code topicCreation} runs, because those are the two slow steps. */
+    private static CompletableFuture<QueryDraft> planQuery(
+            ChangeContext context,
+            Statement.CreateQuery statement,
+            StreamSampler sampler,
+            Function<QueryDraft, CompletableFuture<Void>> topicCreation) {
         LogicalPlan plan =
                 QueryTranslator.translateQuery(statement.query(), CatalogLookup.listTables(context.catalog()));
         return sampler.ensureSample(context.catalog(), plan.findStream().name())
@@ -38,32 +53,23 @@ final class QueryCreation {
                         _ -> {
                             PlanningContext planning =
                                     PlanningContexts.forNewQuery(context.control(), context.catalog(), plan);
-                            QueryDraft draft = QueryDraft.planQuery(
+                            QueryDraft provisional = QueryDraft.planOutput(
                                     statement.name(), statement.query(), statement.options(), plan, planning);
-                            return recordDraft(context, statement, draft, owner, tails);
+                            CompletableFuture<Void> topic = topicCreation.apply(provisional);
+                            QueryDraft draft = provisional.chooseStrategy(planning);
+                            return topic.thenApplyAsync(_ -> draft, context.executor());
                         },
                         context.executor());
     }
 
-    private static CompletableFuture<Catalog> recordDraft(
-            ChangeContext context,
-            Statement.CreateQuery statement,
-            QueryDraft draft,
-            String owner,
-            Function<StreamEntry, StreamTail> tails) {
-        Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), statement.name());
-        if (existing.isPresent() && statement.orReplace()) {
-            return QueryReplacement.replaceQuery(context, existing.get(), draft);
-        }
-        TableChanges.checkNameIsFree(context.catalog(), statement.name());
-        QueryRemoval.checkHasEnded(context.catalog(), statement.name());
-        String topic = context.namespace().getResultTopic(statement.name());
+    private static CompletableFuture<Catalog> startFirstVersion(
+            ChangeContext context, QueryDraft draft, String owner, Function<StreamEntry, StreamTail> tails) {
+        String topic = context.namespace().getResultTopic(draft.name());
         QueryPlacement placement = new QueryPlacement(context, QueryVersion.createFirst(draft, topic, owner));
-        Supplier<CompletableFuture<Void>> topicCreation = () -> OutputTopics.createResultTopic(context, draft);
         Long startNanos = draft.options().startNanos();
         return startNanos == null
-                ? placement.startAtLatest(tails, topicCreation)
-                : placement.startAtTime(startNanos, topicCreation, start -> reportSkippedRecords(context, start));
+                ? placement.startAtLatest(tails)
+                : placement.startAtTime(startNanos, start -> reportSkippedRecords(context, start));
     }
 
     private static void reportSkippedRecords(ChangeContext context, StartPoints start) {

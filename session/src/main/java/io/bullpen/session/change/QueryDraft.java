@@ -22,15 +22,27 @@ public record QueryDraft(
 
     public static QueryDraft planQuery(
             String name, SqlText sql, QueryOptions options, LogicalPlan plan, PlanningContext context) {
+        return planOutput(name, sql, options, plan, context).chooseStrategy(context);
+    }
+
+    /** Validates a query and decides its result topic. Unless {@code options} force a strategy, it is provisional. */
+    static QueryDraft planOutput(
+            String name, SqlText sql, QueryOptions options, LogicalPlan plan, PlanningContext context) {
         return new QueryDraft(
                 name,
                 sql.text(),
                 options,
                 plan,
-                Planner.chooseStrategy(plan, options.strategy(), context),
+                Planner.chooseStrategy(plan, Objects.requireNonNullElse(options.strategy(), Strategy.SINGLE), context),
                 Objects.requireNonNullElse(options.format(), plan.findStream().format()),
                 Objects.requireNonNullElseGet(
                         options.partitionCount(), () -> Planner.choosePartitionCount(plan, context.statistics())));
+    }
+
+    /** Returns this draft with the forced strategy, or else the cheapest. */
+    QueryDraft chooseStrategy(PlanningContext context) {
+        Strategy chosen = Planner.chooseStrategy(plan, options.strategy(), context);
+        return new QueryDraft(name, sql, options, plan, chosen, format, partitionCount);
     }
 
     public StandingQuery toQuery(int id, long startNanos) {

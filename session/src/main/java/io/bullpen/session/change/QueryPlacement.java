@@ -29,19 +29,14 @@ final class QueryPlacement {
         findPrimary().ifPresent(Dataflows::checkHealthy);
     }
 
-    /** Starts at {@code 'latest'}. {@code prerequisite} completes before the version is recorded. */
-    CompletableFuture<Catalog> startAtLatest(
-            Function<StreamEntry, StreamTail> tails, Supplier<CompletableFuture<Void>> prerequisite) {
+    CompletableFuture<Catalog> startAtLatest(Function<StreamEntry, StreamTail> tails) {
         StreamTail tail = tails.apply(stream);
         Optional<DataflowEntry> primary = findPrimary();
         if (primary.isPresent()) {
-            // Scripts take this path hundreds of times, so its two slow steps overlap.
             return tail.boundLatestNanos(stream, context.getNowNanos())
-                    .thenCombine(prerequisite.get(), (latestNanos, _) -> latestNanos)
                     .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
         }
         return context.checkSourceTopic(stream)
-                .thenCompose(_ -> prerequisite.get())
                 .thenCompose(_ -> tail.scanWatermarks(stream, context.getNowNanos(), context.notices()))
                 .thenApply(CutTimes::roundUpToSecond)
                 .thenCompose(startNanos -> startNanos == Long.MIN_VALUE
@@ -54,11 +49,8 @@ final class QueryPlacement {
      * It tries the dataflows one by one, because a hold on several reports only the cut of the most advanced.
      * Each attempt pauses a dataflow and costs a catalog transaction, so it omits those reported to have passed.
      */
-    CompletableFuture<Catalog> startAtTime(
-            long startNanos, Supplier<CompletableFuture<Void>> prerequisite, Consumer<StartPoints> pointCheck) {
-        CompletableFuture<Catalog> attempt = context.checkSourceTopic(stream)
-                .thenCompose(_ -> prerequisite.get())
-                .thenApply(_ -> context.catalog());
+    CompletableFuture<Catalog> startAtTime(long startNanos, Consumer<StartPoints> pointCheck) {
+        CompletableFuture<Catalog> attempt = context.checkSourceTopic(stream).thenApply(_ -> context.catalog());
         for (DataflowEntry dataflow :
                 CatalogLookup.listDataflows(context.catalog(), stream.table().name())) {
             if (dataflow.error() == null
