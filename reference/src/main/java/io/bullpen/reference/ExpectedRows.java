@@ -11,6 +11,7 @@ import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.QueryTree;
 import io.bullpen.reference.execution.ReferenceQuery;
+import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.source.OrderedScan;
 import io.bullpen.reference.source.SourceSnapshot;
 import io.bullpen.reference.store.LogRecordStore;
@@ -41,7 +42,10 @@ public final class ExpectedRows {
         QueryTree tree = new QueryTree(
                 List.of(ReferenceQuery.of(entry, null)), catalog.references(), Parallelism.CALLING_THREAD);
         try (OrderedScan scan = new OrderedScan(
-                store, SourceSnapshot.of(catalog, table.name(), ranges), rows -> rows, Parallelism.ALL_CORES)) {
+                store,
+                SourceSnapshot.of(catalog, table.name(), ranges),
+                SourceSelector.ALL_ROWS,
+                Parallelism.ALL_CORES)) {
             for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
                 for (EventRow row : tree.processRows(batch.rows(), batch.watermarkNanos())
                         .getFirst()

@@ -111,7 +111,7 @@ final class AvroRows {
         return bit == 1;
     }
 
-    private static long getUnitNanos(SqlType type) {
+    static long getUnitNanos(SqlType type) {
         return switch (type.precision()) {
             case 0, 1, 2, 3 -> 1_000_000;
             case 4, 5, 6 -> 1_000;

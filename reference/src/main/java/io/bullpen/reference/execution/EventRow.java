@@ -19,9 +19,15 @@ public record EventRow(
         List<@Nullable Object> key,
         @Nullable Object[] values) {
     /** The order of source rows. */
-    public static final Comparator<EventRow> EVENT_ORDER = Comparator.comparingLong(EventRow::timeNanos)
-            .thenComparingInt(EventRow::partition)
-            .thenComparingLong(EventRow::offset);
+    public static final Comparator<EventRow> EVENT_ORDER = (left, right) -> {
+        int order = Long.compare(left.timeNanos, right.timeNanos);
+        if (order != 0) {
+            return order;
+        }
+        return left.partition != right.partition
+                ? Integer.compare(left.partition, right.partition)
+                : Long.compare(left.offset, right.offset);
+    };
 
     public static EventRow ofSource(long timeNanos, int partition, long offset, @Nullable Object[] values) {
         return new EventRow(timeNanos, partition, offset, List.of(), values);

@@ -26,6 +26,11 @@ final class FrameAggregation implements RowOperator {
     }
 
     @Override
+    public boolean hasState() {
+        return true;
+    }
+
+    @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
         KeyedInput.forEachTime(input.evaluateRows(rows, output), peers -> {
             // A RANGE frame ends at the last row with the current event time, and a ROWS frame at the current row.

@@ -34,6 +34,11 @@ final class GroupAggregation implements RowOperator {
     }
 
     @Override
+    public boolean hasState() {
+        return true;
+    }
+
+    @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
         input.evaluateRows(rows, output).forEach(this::assignWindows);
         while (!windowsByEnd.isEmpty() && windowsByEnd.firstKey() <= watermarkNanos) {

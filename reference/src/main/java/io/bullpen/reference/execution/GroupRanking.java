@@ -26,6 +26,11 @@ final class GroupRanking implements RowOperator {
     }
 
     @Override
+    public boolean hasState() {
+        return true;
+    }
+
+    @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
         KeyedInput.forEachTime(input.evaluateRows(rows, output), entries -> {
             Map<List<@Nullable Object>, Long> rowCounts = new HashMap<>();

@@ -3,6 +3,7 @@ package io.bullpen.reference.execution;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.expression.BoxedValues;
+import io.bullpen.reference.expression.TextHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,11 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Discards source rows that cannot affect a selected result key, before they are sorted into event order. Most rows
  * cost one lookup of the source columns that determine their keys. Only the others are evaluated.
  */
-public final class InputSelection {
+public final class InputSelection implements SourceSelector {
     private static final int CACHE_SLOT_COUNT = 1 << 19;
     private static final int MAX_GROUP_SIZE = 16;
     private static final long QUERY_BITS = (1L << MAX_GROUP_SIZE) - 1;
@@ -66,21 +66,20 @@ public final class InputSelection {
                 .toArray();
     }
 
-    /** Returns a thread-safe function from some rows of one partition to those that {@code queries} need. */
-    public static UnaryOperator<List<EventRow>> createSelector(
-            List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
+    /** Returns the selector of the rows that {@code queries} need. */
+    public static SourceSelector createSelector(List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
         RowOperators factory = new RowOperators(references);
         List<SampledQuery> sampled = new ArrayList<>();
         for (ReferenceQuery query : queries) {
             List<KeyedNode> keyedNodes = KeyedNode.listNodes(query.plan());
             if (query.keyFilter() == null || keyedNodes.size() != 1) {
-                return rows -> rows;
+                return ALL_ROWS;
             }
             KeyedNode node = keyedNodes.getFirst();
             sampled.add(new SampledQuery(
                     new InputKeys(node, true, factory), new InputKeys(node, false, factory), query.keyFilter()));
         }
-        return new InputSelection(sampled, references)::selectRows;
+        return new InputSelection(sampled, references);
     }
 
     /**
@@ -107,7 +106,18 @@ public final class InputSelection {
         };
     }
 
-    private List<EventRow> selectRows(List<EventRow> rows) {
+    @Override
+    public boolean mayNeedRow(long timeNanos, long[] columnHashes, Supplier<EventRow> decoder) {
+        for (QueryGroup group : groups) {
+            if ((findEntry(group, timeNanos, columnHashes, decoder) & QUERY_BITS) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public List<EventRow> selectRows(List<EventRow> rows) {
         Set<Long> selectedOffsets = new HashSet<>();
         for (QueryGroup group : groups) {
             long[] entries = new long[rows.size()];
@@ -132,13 +142,20 @@ public final class InputSelection {
     }
 
     private long findEntry(QueryGroup group, EventRow row) {
-        long hash = mixHash(0, Arrays.binarySearch(changeTimes, row.timeNanos()));
+        long[] columnHashes = new long[row.values().length];
+        group.columnIndexes().forEach(index -> columnHashes[index] = TextHash.hashValue(row.values()[index]));
+        return findEntry(group, row.timeNanos(), columnHashes, () -> row);
+    }
+
+    private long findEntry(QueryGroup group, long timeNanos, long[] columnHashes, Supplier<EventRow> decoder) {
+        long hash = TextHash.appendWord(~TextHash.EMPTY, Arrays.binarySearch(changeTimes, timeNanos));
         for (int index : group.columnIndexes()) {
-            hash = mixValue(hash, row.values()[index]);
+            hash = TextHash.appendWord(hash, columnHashes[index]);
         }
         int slot = (int) hash & (CACHE_SLOT_COUNT - 1);
         long entry = group.cache().getOpaque(slot);
         if ((entry & ~QUERY_BITS) != (hash & ~QUERY_BITS)) {
+            EventRow row = decoder.get();
             entry = hash & ~QUERY_BITS;
             for (int bit = 0; bit < group.queries().size(); bit++) {
                 entry |= group.queries().get(bit).mayNeedRow(row) ? 1L << bit : 0;
@@ -146,21 +163,5 @@ public final class InputSelection {
             group.cache().setOpaque(slot, entry);
         }
         return entry;
-    }
-
-    private static long mixValue(long initialHash, @Nullable Object value) {
-        if (value == null) {
-            return mixHash(initialHash, -1);
-        }
-        String text = value.toString();
-        long hash = mixHash(initialHash, text.length());
-        for (int index = 0; index < text.length(); index++) {
-            hash = mixHash(hash, text.charAt(index));
-        }
-        return hash;
-    }
-
-    private static long mixHash(long hash, long word) {
-        return new SplittableRandom(hash + word).nextLong();
     }
 }

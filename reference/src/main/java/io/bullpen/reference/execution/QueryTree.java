@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * start times, their end times and their plans up to that node are equal.
  */
 public final class QueryTree {
+    private static final int CHUNK_ROW_COUNT = 512;
+
     private final Parallelism parallelism;
     private final Map<Object, Node> scans = new LinkedHashMap<>();
     private List<ReferenceQuery> queries;
@@ -76,11 +79,33 @@ public final class QueryTree {
         nodes.forEach(node -> pruneNodes(node.children().values()));
     }
 
+    /** A few queries cannot occupy all threads, so their stateless operators divide the rows. */
+    private void runOperator(RowOperator operator, List<EventRow> rows, long watermarkNanos, RowOutput output) {
+        if (operator.hasState() || queries.size() >= parallelism.getThreadCount()) {
+            operator.processRows(rows, watermarkNanos, output);
+            return;
+        }
+        Map<Integer, RowOutput> outputsByStart = new TreeMap<>();
+        for (int start = 0; start < rows.size(); start += CHUNK_ROW_COUNT) {
+            outputsByStart.put(start, new RowOutput(new ArrayList<>(), new ArrayList<>()));
+        }
+        parallelism.forEach(
+                outputsByStart.entrySet(),
+                chunk -> operator.processRows(
+                        rows.subList(chunk.getKey(), Math.min(chunk.getKey() + CHUNK_ROW_COUNT, rows.size())),
+                        watermarkNanos,
+                        chunk.getValue()));
+        for (RowOutput chunk : outputsByStart.values()) {
+            output.rows().addAll(chunk.rows());
+            output.removedRows().addAll(chunk.removedRows());
+        }
+    }
+
     private void runNodes(Collection<Node> nodes, RowOutput input, long watermarkNanos, RowOutput[] outputs) {
         parallelism.forEach(nodes, node -> {
             RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>(input.removedRows()));
             long endNanos = queries.get(node.queryIndex()).endNanos();
-            node.operator().processRows(input.rows(), Math.min(watermarkNanos, endNanos), output);
+            runOperator(node.operator(), input.rows(), Math.min(watermarkNanos, endNanos), output);
             if (node.children().isEmpty()) {
                 long outputStartNanos = queries.get(node.queryIndex()).outputStartNanos();
                 output.rows().removeIf(row -> row.timeNanos() < outputStartNanos);

@@ -7,4 +7,8 @@ import java.util.List;
 interface RowOperator {
     /** Takes all remaining input below {@code watermarkNanos} in event order, and adds what is final to {@code output}. */
     void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output);
+
+    default boolean hasState() {
+        return false;
+    }
 }

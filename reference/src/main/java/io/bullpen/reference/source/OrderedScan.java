@@ -3,18 +3,16 @@ package io.bullpen.reference.source;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.Parallelism;
-import io.bullpen.reference.store.CommittedRecord;
+import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.store.RecordStore;
 import io.bullpen.reference.store.TopicCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +22,6 @@ public final class OrderedScan implements AutoCloseable {
     private static final int PREFETCH_ROW_COUNT = 1024;
     private static final int MAX_FETCHES_PER_ROUND = 8;
 
-    /** Few enough boxed rows to stay in the processor's cache until the selector has seen them. */
-    private static final int CHUNK_ROW_COUNT = 256;
-
     /** The next round of fetches runs in the background once no more batches than this are left. */
     private static final int READ_AHEAD_BATCH_COUNT = 24;
 
@@ -35,9 +30,9 @@ public final class OrderedScan implements AutoCloseable {
 
     private final SourceSnapshot source;
     private final TopicCursor cursor;
-    private final UnaryOperator<List<EventRow>> selector;
+
     private final Parallelism parallelism;
-    private final List<Partition> partitions = new ArrayList<>();
+    private final List<PartitionBuffer> partitions = new ArrayList<>();
     private final Deque<Batch> batches = new ArrayDeque<>();
     private @Nullable Supplier<List<Batch>> nextRound;
     private boolean finished;
@@ -50,19 +45,13 @@ public final class OrderedScan implements AutoCloseable {
      */
     public record Batch(List<EventRow> rows, long watermarkNanos, List<RecordOutcome.Excluded> excludedRecords) {}
 
-    private record Partition(
-            PartitionClassifier classifier, List<EventRow> rows, List<RecordOutcome.Excluded> excludedRecords) {}
-
-    /** {@code selector} chooses the accepted rows to keep, from some rows of one partition. */
-    public OrderedScan(
-            RecordStore store, SourceSnapshot source, UnaryOperator<List<EventRow>> selector, Parallelism parallelism) {
+    public OrderedScan(RecordStore store, SourceSnapshot source, SourceSelector selector, Parallelism parallelism) {
         this.source = source;
-        this.selector = selector;
+
         this.parallelism = parallelism;
         cursor = new TopicCursor(store, source.table().topic(), source.ranges());
         for (int index = 0; index < source.ranges().size(); index++) {
-            PartitionClassifier classifier = new PartitionClassifier(source.table(), index, source.advances());
-            partitions.add(new Partition(classifier, new ArrayList<>(), new ArrayList<>()));
+            partitions.add(new PartitionBuffer(source, index, selector));
         }
     }
 
@@ -99,10 +88,7 @@ public final class OrderedScan implements AutoCloseable {
     private List<Batch> readRound() {
         List<Integer> unfinished = cursor.listUnfinishedPartitions(source.ranges());
         List<Integer> completed = cursor.listPartitions(index -> !unfinished.contains(index));
-        completed.forEach(index -> partitions
-                .get(index)
-                .classifier()
-                .applyAdvances(source.ranges().get(index).end()));
+        completed.forEach(index -> partitions.get(index).applyFinalAdvances());
         finished = unfinished.isEmpty();
         if (!finished) {
             fetchPartitions(unfinished, findMinimumWatermark(completed));
@@ -126,7 +112,9 @@ public final class OrderedScan implements AutoCloseable {
             List<Integer> remaining = new ArrayList<>(group);
             for (int fetchCount = 0; fetchCount < MAX_FETCHES_PER_ROUND; fetchCount++) {
                 if (!cursor.fetchRecords(
-                        remaining, FETCH_WAIT_MILLIS, (index, records) -> classifyPage(index, records, limitNanos))) {
+                        remaining,
+                        FETCH_WAIT_MILLIS,
+                        (index, records) -> partitions.get(index).addRecords(records, limitNanos))) {
                     break;
                 }
                 advanced.set(true);
@@ -145,57 +133,19 @@ public final class OrderedScan implements AutoCloseable {
 
     private boolean needsRows(int index) {
         return cursor.isUnfinished(index, source.ranges())
-                && partitions.get(index).rows().size() < PREFETCH_ROW_COUNT;
-    }
-
-    private void classifyPage(int index, List<CommittedRecord> records, long limitNanos) {
-        for (int start = 0; start < records.size(); start += CHUNK_ROW_COUNT) {
-            classifyRecords(
-                    index, records.subList(start, Math.min(start + CHUNK_ROW_COUNT, records.size())), limitNanos);
-        }
-    }
-
-    private void classifyRecords(int index, List<CommittedRecord> records, long limitNanos) {
-        Partition partition = partitions.get(index);
-        List<EventRow> rows = new ArrayList<>();
-        for (CommittedRecord record : records) {
-            if (record.offset() >= source.ranges().get(index).end()) {
-                break;
-            }
-            switch (partition.classifier().classifyRecord(record)) {
-                case RecordOutcome.Accepted accepted -> rows.add(accepted.row());
-                case RecordOutcome.Excluded excluded ->
-                    partition.excludedRecords().add(excluded);
-                case RecordOutcome.Heartbeat _ -> {}
-            }
-        }
-        rows.removeIf(row -> row.timeNanos() >= limitNanos);
-        List<EventRow> selected = selector.apply(rows);
-        if (selected.size() == rows.size()) {
-            // Without a sample, many queries compare the same few strings, and would keep copies in their state.
-            selected.forEach(row -> Arrays.asList(row.values())
-                    .replaceAll(value -> value instanceof String text ? text.intern() : value));
-        }
-        partition.rows().addAll(selected);
+                && partitions.get(index).getRowCount() < PREFETCH_ROW_COUNT;
     }
 
     private List<Batch> releaseRows(long watermarkNanos) {
         List<EventRow> released = new ArrayList<>();
         List<RecordOutcome.Excluded> excludedRecords = new ArrayList<>();
         parallelism.forEach(partitions, partition -> {
-            partition.rows().sort(EventRow.EVENT_ORDER);
-            List<EventRow> finalRows = partition.rows().stream()
-                    .takeWhile(row -> row.timeNanos() < watermarkNanos)
-                    .toList();
-            partition.rows().subList(0, finalRows.size()).clear();
+            List<EventRow> finalRows = partition.takeRows(watermarkNanos);
             synchronized (released) {
                 released.addAll(finalRows);
             }
         });
-        for (Partition partition : partitions) {
-            excludedRecords.addAll(partition.excludedRecords());
-            partition.excludedRecords().clear();
-        }
+        partitions.forEach(partition -> partition.drainExcludedRecords(excludedRecords));
         List<EventRow> rows = parallelism.sortItems(released, EventRow.EVENT_ORDER);
         List<Batch> round = new ArrayList<>();
         int start = 0;
@@ -215,6 +165,6 @@ public final class OrderedScan implements AutoCloseable {
     }
 
     private long getWatermark(int index) {
-        return partitions.get(index).classifier().getWatermarkNanos();
+        return partitions.get(index).getWatermarkNanos();
     }
 }

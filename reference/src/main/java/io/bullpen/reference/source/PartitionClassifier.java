@@ -63,16 +63,27 @@ public final class PartitionClassifier {
         }
     }
 
+    /** Applies a valid row to the watermark and returns true, unless its time makes it late or rejected. */
+    boolean tryAcceptTime(long offset, long timestampMillis, long timeNanos) {
+        applyAdvances(offset);
+        if (isInFuture(timeNanos, timestampMillis) || timeNanos < watermarkNanos) {
+            return false;
+        }
+        raiseWatermark(
+                Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(), timestampMillis);
+        return true;
+    }
+
     private RecordOutcome classifyHeartbeat(CommittedRecord record) {
         byte[] header = record.heartbeat();
         Long timeNanos = header == null ? null : TimeValues.parseTimestamp(new String(header, StandardCharsets.UTF_8));
         if (timeNanos == null) {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }
-        if (isInFuture(timeNanos, record)) {
+        if (isInFuture(timeNanos, record.timestampMillis())) {
             return excludeRecord(record, Reason.FUTURE_TIMESTAMP);
         }
-        raiseWatermark(timeNanos, record);
+        raiseWatermark(timeNanos, record.timestampMillis());
         return new RecordOutcome.Heartbeat();
     }
 
@@ -84,31 +95,28 @@ public final class PartitionClassifier {
         if (partitioning != null && !belongsToPartition(values[partitioning.columnIndex()], partitioning)) {
             return excludeRecord(record, Reason.WRONG_PARTITION);
         }
-        if (isInFuture(timeNanos, record)) {
-            return excludeRecord(record, Reason.FUTURE_TIMESTAMP);
+        if (!tryAcceptTime(record.offset(), record.timestampMillis(), timeNanos)) {
+            return excludeRecord(
+                    record, isInFuture(timeNanos, record.timestampMillis()) ? Reason.FUTURE_TIMESTAMP : Reason.LATE);
         }
-        if (timeNanos < watermarkNanos) {
-            return excludeRecord(record, Reason.LATE);
-        }
-        raiseWatermark(Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(), record);
         return new RecordOutcome.Accepted(EventRow.ofSource(timeNanos, partition, record.offset(), values));
     }
 
-    private boolean isInFuture(long timeNanos, CommittedRecord record) {
+    private boolean isInFuture(long timeNanos, long timestampMillis) {
         Long skewNanos = table.maxFutureSkewNanos();
         return skewNanos != null
                 && TimeValues.toInstant(timeNanos)
-                        .isAfter(Instant.ofEpochMilli(record.timestampMillis()).plusNanos(skewNanos));
+                        .isAfter(Instant.ofEpochMilli(timestampMillis).plusNanos(skewNanos));
     }
 
-    private void raiseWatermark(long proposedNanos, CommittedRecord record) {
-        Instant cap = Instant.ofEpochMilli(record.timestampMillis()).plusNanos(NANOS_PER_MILLI - table.latenessNanos());
+    private void raiseWatermark(long proposedNanos, long timestampMillis) {
+        Instant cap = Instant.ofEpochMilli(timestampMillis).plusNanos(NANOS_PER_MILLI - table.latenessNanos());
         boolean capped = table.maxFutureSkewNanos() != null && cap.isBefore(TimeValues.toInstant(proposedNanos));
         watermarkNanos =
                 Math.max(watermarkNanos, capped ? Instant.EPOCH.until(cap).toNanos() : proposedNanos);
     }
 
-    private boolean belongsToPartition(@Nullable Object value, SourcePartitioning partitioning) {
+    boolean belongsToPartition(@Nullable Object value, SourcePartitioning partitioning) {
         if (value == null) {
             return false;
         }

@@ -4,10 +4,12 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** Reads from a {@link LogService}, with one reader for each concurrent call. Closing it leaves the log open. */
 public final class LogRecordStore implements RecordStore, AutoCloseable {
@@ -37,10 +42,25 @@ public final class LogRecordStore implements RecordStore, AutoCloseable {
 
     @Override
     public List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis) {
+        return fetchRecords(requests, maxWaitMillis, (_, fetched) -> copyPage(fetched));
+    }
+
+    @Override
+    public List<Long> visitPages(
+            List<PartitionFetch> requests, int maxWaitMillis, BiConsumer<LogPartition, RecordCursor> visitor) {
+        return fetchRecords(requests, maxWaitMillis, (partition, fetched) -> {
+            visitor.accept(partition, fetched.records());
+            return fetched.nextOffset();
+        });
+    }
+
+    private <T> List<T> fetchRecords(
+            List<PartitionFetch> requests, int maxWaitMillis, BiFunction<LogPartition, FetchedRecords, T> pageReader) {
         LogReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), log::openReader);
         try {
-            return awaitResult(reader.fetch(requests, maxWaitMillis)).stream()
-                    .map(LogRecordStore::copyPage)
+            List<FetchedRecords> pages = awaitResult(reader.fetch(requests, maxWaitMillis));
+            return IntStream.range(0, pages.size())
+                    .mapToObj(index -> pageReader.apply(requests.get(index).partition(), pages.get(index)))
                     .toList();
         } finally {
             idleReaders.add(reader);

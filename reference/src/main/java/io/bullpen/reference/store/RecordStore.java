@@ -3,7 +3,9 @@ package io.bullpen.reference.store;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The committed records of all topics. Any thread may call it. */
@@ -13,6 +15,18 @@ public interface RecordStore {
 
     /** Returns one page per request, after waiting up to {@code maxWaitMillis} for a record. */
     List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis);
+
+    /** Is {@link #fetchPages} without copying the records. Returns the next offset of each request. */
+    default List<Long> visitPages(
+            List<PartitionFetch> requests, int maxWaitMillis, BiConsumer<LogPartition, RecordCursor> visitor) {
+        List<Page> pages = fetchPages(requests, maxWaitMillis);
+        for (int index = 0; index < pages.size(); index++) {
+            visitor.accept(
+                    requests.get(index).partition(),
+                    new PageCursor(pages.get(index).records()));
+        }
+        return pages.stream().map(Page::nextOffset).toList();
+    }
 
     /** Visits the records of {@code range} in order. It waits for the open transactions in the range to end. */
     default void scanRange(LogPartition partition, OffsetRange range, Consumer<CommittedRecord> visitor) {

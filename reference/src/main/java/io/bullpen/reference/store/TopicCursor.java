@@ -3,6 +3,7 @@ package io.bullpen.reference.store;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -42,17 +43,19 @@ public final class TopicCursor {
      * advanced. Calls may be concurrent if their partitions differ.
      */
     public boolean fetchRecords(
-            List<Integer> partitions, int maxWaitMillis, BiConsumer<Integer, List<CommittedRecord>> visitor) {
+            List<Integer> partitions, int maxWaitMillis, BiConsumer<Integer, RecordCursor> visitor) {
         List<PartitionFetch> requests = partitions.stream()
                 .map(index -> new PartitionFetch(new LogPartition(topic, index), null, nextOffsets[index], FETCH_BYTES))
                 .toList();
-        List<RecordStore.Page> pages = requests.isEmpty() ? List.of() : store.fetchPages(requests, maxWaitMillis);
+        List<Long> offsets = requests.isEmpty()
+                ? List.of()
+                : store.visitPages(
+                        requests, maxWaitMillis, (partition, records) -> visitor.accept(partition.index(), records));
         boolean advanced = false;
-        for (int index = 0; index < pages.size(); index++) {
+        for (int index = 0; index < offsets.size(); index++) {
             int partition = partitions.get(index);
-            advanced |= pages.get(index).nextOffset() > nextOffsets[partition];
-            nextOffsets[partition] = pages.get(index).nextOffset();
-            visitor.accept(partition, pages.get(index).records());
+            advanced |= offsets.get(index) > nextOffsets[partition];
+            nextOffsets[partition] = offsets.get(index);
         }
         return advanced;
     }

@@ -4,6 +4,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.encoding.RowFormats;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.InputSelection;
+import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.source.OrderedScan;
 import io.bullpen.reference.source.SourceSnapshot;
 import java.util.ArrayList;
@@ -29,7 +30,10 @@ final class KeySampler {
                 .mapToLong(range -> range.end() - range.start())
                 .sum();
         try (OrderedScan scan = new OrderedScan(
-                context.store(), source, rows -> rows, context.options().parallelism())) {
+                context.store(),
+                source,
+                SourceSelector.ALL_ROWS,
+                context.options().parallelism())) {
             OrderedScan.Batch batch;
             while (prefix.size() < PREFIX_ROW_COUNT && (batch = scan.readBatch()) != null) {
                 prefix.addAll(batch.rows());

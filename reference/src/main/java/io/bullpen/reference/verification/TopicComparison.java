@@ -1,15 +1,15 @@
 package io.bullpen.reference.verification;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.reference.store.CommittedRecord;
+import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.reference.store.TopicCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -155,20 +155,25 @@ final class TopicComparison {
         return advanced.get();
     }
 
-    private List<KeyedRecord> selectRecords(List<CommittedRecord> records) {
+    private List<KeyedRecord> selectRecords(RecordCursor records) {
         List<KeyedRecord> selected = new ArrayList<>();
-        for (CommittedRecord record : records) {
-            byte[] value = Objects.requireNonNullElse(record.value(), NO_VALUE);
-            String key = record.key() == null ? null : new String(record.key(), StandardCharsets.UTF_8);
-            if (normalizer != null) {
-                key = normalizer.apply(value);
-                value = NO_VALUE;
-            }
+        while (records.advance()) {
+            String key = normalizer == null ? decodeKey(records.getKey()) : normalizer.apply(copyValue(records));
             if (keyFilter.test(key)) {
-                selected.add(new KeyedRecord(key, value, record.offset()));
+                selected.add(
+                        new KeyedRecord(key, normalizer == null ? copyValue(records) : NO_VALUE, records.getOffset()));
             }
         }
         return selected;
+    }
+
+    private static @Nullable String decodeKey(@Nullable ByteSlice key) {
+        return key == null ? null : new String(key.array(), key.offset(), key.length(), StandardCharsets.UTF_8);
+    }
+
+    private static byte[] copyValue(RecordCursor record) {
+        ByteSlice value = record.getValue();
+        return value == null ? NO_VALUE : value.copyBytes();
     }
 
     private synchronized void addRecords(int partition, List<KeyedRecord> records) {

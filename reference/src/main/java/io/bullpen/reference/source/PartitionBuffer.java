@@ -1,0 +1,145 @@
+package io.bullpen.reference.source;
+
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.encoding.AvroScanner;
+import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.execution.SourceSelector;
+import io.bullpen.reference.store.CommittedRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the records of one partition, and holds the selected rows until they are final. */
+final class PartitionBuffer {
+    /** Few enough boxed rows to stay in the processor's cache until the selector has seen them. */
+    private static final int CHUNK_ROW_COUNT = 256;
+
+    private static final int MAX_CHECKED_KEY_COUNT = 1 << 14;
+
+    private final StreamTable table;
+    private final int partition;
+    private final long endOffset;
+    private final SourceSelector selector;
+    private final PartitionClassifier classifier;
+    private final List<EventRow> rows = new ArrayList<>();
+    private final List<RecordOutcome.Excluded> excludedRecords = new ArrayList<>();
+
+    /** The hashes of partitioning values that belong to this partition. */
+    private final Set<Long> checkedKeyHashes = new HashSet<>();
+
+    /** Null if every record must be decoded. */
+    private final @Nullable AvroScanner scanner;
+
+    PartitionBuffer(SourceSnapshot source, int partition, SourceSelector selector) {
+        this.partition = partition;
+        this.selector = selector;
+        table = source.table();
+        endOffset = source.ranges().get(partition).end();
+        classifier = new PartitionClassifier(table, partition, source.advances());
+        boolean skipsRecords = table.format() == DataFormat.AVRO && !selector.equals(SourceSelector.ALL_ROWS);
+        scanner = skipsRecords ? new AvroScanner(table) : null;
+    }
+
+    long getWatermarkNanos() {
+        return classifier.getWatermarkNanos();
+    }
+
+    int getRowCount() {
+        return rows.size();
+    }
+
+    void applyFinalAdvances() {
+        classifier.applyAdvances(endOffset);
+    }
+
+    /** Drops the rows at or above {@code limitNanos}, which can never become final. */
+    void addRecords(RecordCursor records, long limitNanos) {
+        List<EventRow> chunk = new ArrayList<>();
+        Supplier<EventRow> decoder = () -> decodeScannedRow(records);
+        while (records.advance() && records.getOffset() < endOffset) {
+            if (trySkipRecord(records, decoder)) {
+                continue;
+            }
+            switch (classifier.classifyRecord(CommittedRecord.copyOf(records))) {
+                case RecordOutcome.Accepted(EventRow row) when row.timeNanos() < limitNanos -> chunk.add(row);
+                case RecordOutcome.Excluded excluded -> excludedRecords.add(excluded);
+                case RecordOutcome.Accepted _, RecordOutcome.Heartbeat _ -> {}
+            }
+            if (chunk.size() == CHUNK_ROW_COUNT) {
+                flushChunk(chunk);
+            }
+        }
+        flushChunk(chunk);
+    }
+
+    /** Removes and returns the rows below {@code watermarkNanos}, in event order. */
+    List<EventRow> takeRows(long watermarkNanos) {
+        rows.sort(EventRow.EVENT_ORDER);
+        List<EventRow> finalRows =
+                rows.stream().takeWhile(row -> row.timeNanos() < watermarkNanos).toList();
+        rows.subList(0, finalRows.size()).clear();
+        return finalRows;
+    }
+
+    void drainExcludedRecords(List<RecordOutcome.Excluded> target) {
+        target.addAll(excludedRecords);
+        excludedRecords.clear();
+    }
+
+    private boolean trySkipRecord(RecordCursor record, Supplier<EventRow> decoder) {
+        return scanner != null
+                && record.getValueLength() <= PartitionClassifier.MAX_VALUE_BYTES
+                && scanner.scanRecord(record.getValueArray(), record.getValueOffset(), record.getValueLength())
+                && !selector.mayNeedRow(scanner.getTimeNanos(), scanner.getColumnHashes(), decoder)
+                && isInItsPartition(scanner.getColumnHashes(), decoder)
+                && classifier.tryAcceptTime(record.getOffset(), record.getTimestampMillis(), scanner.getTimeNanos());
+    }
+
+    private boolean isInItsPartition(long[] columnHashes, Supplier<EventRow> decoder) {
+        SourcePartitioning partitioning = table.partitioning();
+        if (partitioning == null) {
+            return true;
+        }
+        long hash = columnHashes[partitioning.columnIndex()];
+        if (checkedKeyHashes.size() == MAX_CHECKED_KEY_COUNT) {
+            checkedKeyHashes.clear();
+        }
+        return checkedKeyHashes.contains(hash)
+                || (classifier.belongsToPartition(decoder.get().values()[partitioning.columnIndex()], partitioning)
+                        && checkedKeyHashes.add(hash));
+    }
+
+    private EventRow decodeScannedRow(RecordCursor record) {
+        try {
+            @Nullable
+            Object[] values = RowFormats.decodeRow(
+                    Objects.requireNonNull(record.getValue()).copyBytes(), table);
+            return EventRow.ofSource(
+                    Objects.requireNonNull(scanner).getTimeNanos(), partition, record.getOffset(), values);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(
+                    "AvroScanner accepted the invalid record at offset " + record.getOffset(), failure);
+        }
+    }
+
+    private void flushChunk(List<EventRow> chunk) {
+        if (selector.equals(SourceSelector.ALL_ROWS)) {
+            // Many queries compare the same few strings, and would otherwise keep copies of them in their state.
+            chunk.forEach(row -> Arrays.asList(row.values())
+                    .replaceAll(value -> value instanceof String text ? text.intern() : value));
+        }
+        rows.addAll(selector.selectRows(chunk));
+        chunk.clear();
+    }
+}
