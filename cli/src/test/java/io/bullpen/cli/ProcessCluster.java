@@ -60,8 +60,8 @@ record ProcessCluster(Path directory) {
 
     /** Searches below the ephemeral ports, from a start that differs between concurrent builds. */
     static int findBasePort() {
-        int start = Integer.getInteger("test.basePort", 11_200)
-                + (int) (ProcessHandle.current().pid() % 20) * PORT_COUNT;
+        int start = Integer.getInteger(
+                "test.basePort", 11_200 + (int) (ProcessHandle.current().pid() % 20) * PORT_COUNT);
         return LoopbackPorts.findFreeRange(start, PORT_COUNT);
     }
 
