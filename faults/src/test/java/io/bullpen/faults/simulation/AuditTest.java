@@ -135,6 +135,17 @@ class AuditTest extends ClusterFixture {
     }
 
     @Test
+    void warnsOfAFailedDataflow() {
+        log.truncateRecords(new LogPartition("events", 0), 60);
+        runFeed(2000);
+
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).warnings())
+                .singleElement()
+                .asString()
+                .contains("has stopped reading events", "offset 61");
+    }
+
+    @Test
     void failsWhenTimeRangeHasNoRecord() {
         assertThat(runAudit(new AuditPeriod(getNowNanos(), Long.MAX_VALUE)).formatText())
                 .contains("FAILED: no checkpoint covers");

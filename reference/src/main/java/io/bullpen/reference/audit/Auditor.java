@@ -36,6 +36,10 @@ public final class Auditor {
                 warnings.addAll(auditor.listRetentionWarnings(marks, period));
             }
         }
+        catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.error() != null)
+                .forEach(dataflow -> warnings.add("dataflow %d has stopped reading %s: %s"
+                        .formatted(dataflow.id(), dataflow.table(), dataflow.error())));
         Map<String, OutputHash> outputs = catalog.queries().values().parallelStream()
                 .filter(QueryEntry::isCurrent)
                 .collect(Collectors.toMap(
