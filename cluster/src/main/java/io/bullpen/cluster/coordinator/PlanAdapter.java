@@ -51,7 +51,7 @@ public final class PlanAdapter {
                     catalog.getPlan(dataflow.id()).getLatest().choices().keySplits();
             List<KeySplit> chosen = chooseSplits(catalog, dataflow, current);
             if (!chosen.equals(current)) {
-                return recordSplits(control, dataflow.id(), chosen).exceptionally(failure -> {
+                return recordSplits(dataflow.id(), chosen).exceptionally(failure -> {
                     LOGGER.warn("Dataflow {} keeps its plan version: {}", dataflow.id(), failure.toString());
                     return catalog;
                 });
@@ -102,13 +102,12 @@ public final class PlanAdapter {
                 .collect(Collectors.toCollection(HashSet::new));
     }
 
-    /** Records a plan version with {@code splits}, from the next possible cut. */
-    public static CompletableFuture<Catalog> recordSplits(
-            ClusterControl control, int dataflowId, List<KeySplit> splits) {
+    private CompletableFuture<Catalog> recordSplits(int dataflowId, List<KeySplit> splits) {
         return recordVersion(control, dataflowId, choices -> choices.withKeySplits(splits));
     }
 
-    static CompletableFuture<Catalog> recordVersion(
+    /** Records a plan version with the choices that {@code change} derives from the latest ones, at the next cut. */
+    public static CompletableFuture<Catalog> recordVersion(
             ClusterControl control, int dataflowId, UnaryOperator<PlanChoices> change) {
         ClusterControl.Update update = (catalog, cutNanos) -> {
             DataflowEntry dataflow = catalog.dataflows().get(dataflowId);

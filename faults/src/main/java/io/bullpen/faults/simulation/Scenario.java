@@ -6,6 +6,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
@@ -16,7 +17,10 @@ import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -34,15 +38,28 @@ public final class Scenario {
     private final SimulatedClient client;
     private final boolean beginsWithStall;
 
-    /** What a successful run did. Equal seeds give equal summaries. */
-    public record Summary(long faultCount, long generationCount, long planChangeCount, long rowCount, long eventCount) {
+    /**
+     * What successful runs did. Equal seeds give equal summaries.
+     *
+     * @param seedCounts the number of runs that reached each feature
+     */
+    public record Summary(
+            long faultCount,
+            long generationCount,
+            long planChangeCount,
+            long rowCount,
+            long eventCount,
+            Map<Feature, Long> seedCounts) {
         public Summary add(Summary other) {
+            Map<Feature, Long> sums = new EnumMap<>(seedCounts);
+            other.seedCounts.forEach((feature, count) -> sums.merge(feature, count, Long::sum));
             return new Summary(
                     faultCount + other.faultCount,
                     generationCount + other.generationCount,
                     planChangeCount + other.planChangeCount,
                     rowCount + other.rowCount,
-                    eventCount + other.eventCount);
+                    eventCount + other.eventCount,
+                    sums);
         }
     }
 
@@ -107,7 +124,24 @@ public final class Scenario {
         long planChangeCount = catalog.plans().values().stream()
                 .mapToLong(plan -> plan.getLatest().number())
                 .sum();
-        return new Summary(faultCount, generationCount, planChangeCount, report.rowCount(), simulator.getEventCount());
+        return new Summary(
+                faultCount,
+                generationCount,
+                planChangeCount,
+                report.rowCount(),
+                simulator.getEventCount(),
+                findFeatures());
+    }
+
+    private Map<Feature, Long> findFeatures() {
+        Map<Feature, Long> seedCounts = new EnumMap<>(Feature.class);
+        simulator.awaitResult(CatalogLog.replayCatalog(
+                connectLog(),
+                Namespace.DEFAULT,
+                catalog -> Arrays.stream(Feature.values())
+                        .filter(feature -> feature.occursIn(catalog))
+                        .forEach(feature -> seedCounts.put(feature, 1L))));
+        return seedCounts;
     }
 
     private void scheduleRandomly(int count, Runnable action) {
@@ -210,8 +244,8 @@ public final class Scenario {
     }
 
     private void checkRecordCounts() {
-        AuditSnapshot snapshot = simulator.awaitResult(AuditSnapshot.readSnapshot(
-                cluster.getLog().connect(new SimulatedProcess(simulator)), Namespace.DEFAULT, readCatalog()));
+        AuditSnapshot snapshot =
+                simulator.awaitResult(AuditSnapshot.readSnapshot(connectLog(), Namespace.DEFAULT, readCatalog()));
         AuditReport report = new SimulatedStore(cluster.getLog()).runAudit(simulator, snapshot, AuditPeriod.UNBOUNDED);
         if (report.partitions().stream().anyMatch(audit -> !audit.problems().isEmpty())) {
             throw new AssertionError(report.formatText());
@@ -219,7 +253,10 @@ public final class Scenario {
     }
 
     private Catalog readCatalog() {
-        return simulator.awaitResult(
-                CatalogLog.readCatalog(cluster.getLog().connect(new SimulatedProcess(simulator)), Namespace.DEFAULT));
+        return simulator.awaitResult(CatalogLog.readCatalog(connectLog(), Namespace.DEFAULT));
+    }
+
+    private LogService connectLog() {
+        return cluster.getLog().connect(new SimulatedProcess(simulator));
     }
 }

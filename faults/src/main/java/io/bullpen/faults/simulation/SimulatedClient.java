@@ -7,6 +7,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.Strategy;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.simulation.Simulator;
 import java.time.Instant;
@@ -16,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -116,19 +119,35 @@ final class SimulatedClient {
         return cluster.executeStatement("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '" + time + "' FORCE");
     }
 
-    /** Splits random keys in every dataflow. The feed has too few rows for the coordinator to decide that. */
+    /** Splits random keys and switches strategies. The feed has too few rows for the coordinator to decide that. */
     void changePlans() {
         List<KeySplit.SplitKey> keys = IntStream.range(0, SimulatedFeed.KEY_COUNT)
                 .filter(key -> random.nextInt(key + 2) == 0)
                 .mapToObj(key -> new KeySplit.SplitKey("k" + key, random.nextDouble(0.01, 0.5)))
                 .toList();
         List<KeySplit> splits = keys.isEmpty() ? List.of() : List.of(new KeySplit("name", keys));
-        cluster.findLeader()
-                .ifPresent(leader -> leader.getCatalog()
-                        .dataflows()
-                        .keySet()
-                        .forEach(dataflowId ->
-                                expectAnswer(PlanAdapter.recordSplits(leader, dataflowId, splits), () -> {})));
+        cluster.findLeader().ifPresent(leader -> {
+            for (int dataflowId : leader.getCatalog().dataflows().keySet()) {
+                SortedMap<Integer, Strategy> strategies =
+                        drawStrategies(leader.getCatalog().listQueries(dataflowId));
+                expectAnswer(
+                        PlanAdapter.recordVersion(
+                                leader,
+                                dataflowId,
+                                choices -> choices.withKeySplits(splits).withStrategies(strategies)),
+                        () -> {});
+            }
+        });
+    }
+
+    private SortedMap<Integer, Strategy> drawStrategies(List<QueryEntry> queries) {
+        SortedMap<Integer, Strategy> strategies = new TreeMap<>();
+        for (QueryEntry entry : queries) {
+            if (entry.sql().contains("GROUP BY") && entry.query().strategy() != Strategy.SINGLE) {
+                strategies.put(entry.query().id(), random.nextBoolean() ? Strategy.KEY : Strategy.TWO_PHASE);
+            }
+        }
+        return strategies;
     }
 
     /** Returns the catalog that it checked. A read is repeated if a statement was acknowledged after it began. */

@@ -24,6 +24,9 @@ class ScenarioTest {
         assertThat(total.generationCount()).isGreaterThan(300);
         assertThat(total.planChangeCount()).isGreaterThan(150);
         assertThat(total.rowCount()).isGreaterThan(30_000);
+        assertThat(total.seedCounts())
+                .containsOnlyKeys(Feature.values())
+                .allSatisfy((_, count) -> assertThat(count).isGreaterThan(3));
     }
 
     @ParameterizedTest
