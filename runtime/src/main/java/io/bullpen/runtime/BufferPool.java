@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BufferPool {
     private final Map<SqlType, Deque<Vector>> freeVectorsByType = new HashMap<>();
-    private final Deque<int[]> freeIndexArrays = new ArrayDeque<>();
+    private final Map<Class<?>, Deque<?>> freeBuffersByClass = new HashMap<>();
 
     public Borrower createBorrower() {
         return new Borrower();
@@ -32,7 +32,13 @@ public final class BufferPool {
 
         /** Returns a supplier of an array with an element for each row of any batch. */
         public Supplier<int[]> bindIndexArray() {
-            return new Loan<>(freeIndexArrays, () -> new int[Vector.BATCH_CAPACITY]);
+            return bindBuffer(int[].class, () -> new int[Vector.BATCH_CAPACITY]);
+        }
+
+        /** Returns a supplier of an instance of {@code type}, which all its users must create with the same {@code factory}. */
+        @SuppressWarnings("unchecked") // The queue of a class holds only its instances.
+        public <T> Supplier<T> bindBuffer(Class<T> type, Supplier<T> factory) {
+            return new Loan<>((Deque<T>) freeBuffersByClass.computeIfAbsent(type, _ -> new ArrayDeque<>()), factory);
         }
 
         public void returnBuffers() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,9 +88,9 @@ final class ArgumentSeries {
     }
 
     void finishBlock() {
-        for (int run = 0; run < runs.runCount; run++) {
-            int retainedCount = Math.max(longestFrameRows, longestRange == null ? 0 : longestRange.countLastFrame(run));
-            values.history.appendRows(runs.runKeyIds[run], runs.runStarts[run], runs.runStarts[run + 1], retainedCount);
+        values.history.appendBlock();
+        for (int run = 0; longestRange != null && run < runs.runCount; run++) {
+            values.history.trimKey(runs.runKeyIds[run], Math.max(longestFrameRows, longestRange.countLastFrame(run)));
         }
     }
 
@@ -137,10 +138,11 @@ final class ArgumentSeries {
         return values.getDictionaryBytes() > compactionBytes + values.history.getRetainedBytes();
     }
 
-    /** Returns an equivalent series without the strings that have left every frame. */
+    /** Returns an equivalent series without the strings that have left every frame, which replaces this one. */
     ArgumentSeries createCompactCopy(KeyChanges allKeys) {
         ByteWriter state = new ByteWriter();
         writeState(state, allKeys);
+        values.history.releaseFields();
         ArgumentSeries copy = new ArgumentSeries(calls, input, runs, times);
         copy.readState(new ByteReader(state.toSlice()), allKeys);
         copy.compactionBytes += 2 * copy.values.getDictionaryBytes();
@@ -158,7 +160,8 @@ final class ArgumentSeries {
     }
 
     private void createColumns() {
-        FrameBounds.Buffers buffers = new FrameBounds.Buffers();
+        Supplier<FrameBounds.Buffers> buffers =
+                runs.borrower.bindBuffer(FrameBounds.Buffers.class, FrameBounds.Buffers::new);
         PrefixAggregates aggregates = new PrefixAggregates(values);
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
@@ -177,7 +180,7 @@ final class ArgumentSeries {
     }
 
     private HistoryCodec createCodec() {
-        return new HistoryCodec(values.history, values.createVector(values.type));
+        return new HistoryCodec(runs, values.history, values.createVector(values.type));
     }
 
     private static boolean readsEarlierRows(OverCall call) {

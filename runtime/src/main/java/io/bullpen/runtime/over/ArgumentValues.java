@@ -6,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
 /** One argument's values by position: those of the current block, and the retained ones. All share one dictionary. */
@@ -17,6 +18,11 @@ final class ArgumentValues {
     final SqlType type;
     private final ColumnBuffer strings;
     private final Vector single;
+    private final Vector requested;
+
+    /** For each run, what is added to a requested position to give its row in {@code requested}. */
+    private int[] requestOffsets = {};
+
     private Vector block;
 
     ArgumentValues(SqlType type, KeyRuns runs, int maxRetainedRows) {
@@ -26,19 +32,20 @@ final class ArgumentValues {
         strings = new ColumnBuffer(type);
         block = strings.vector;
         single = createVector(type);
+        requested = createVector(type);
     }
 
     /** Stages a block. {@code input} is null for the absent argument of {@code COUNT(*)}. */
     void beginBlock(@Nullable Vector input) {
-        history.beginBlock();
+
         if (input != null) {
             if (type.kind() == TypeKind.VARCHAR) {
                 strings.copyRows(input, runs.rowCount, 0);
             } else {
                 block = input;
             }
-            history.stageValues(block, runs.rowCount);
         }
+        history.stageBlock(input == null ? null : block);
     }
 
     Vector getBlock() {
@@ -57,14 +64,32 @@ final class ArgumentValues {
         vector.reset(capacity);
     }
 
+    /** Makes the positions {@code [start, end)} of {@code run} readable from the next {@link #loadRequested} onward. */
+    void requestPositions(int run, int start, int end) {
+        int runStart = runs.runStarts[run];
+        requestOffsets = IntArrays.grow(requestOffsets, runs.runCount);
+        requestOffsets[run] =
+                history.requestValues(runs.runKeyIds[run], runStart - start, Math.min(end, runStart) - start) - start;
+    }
+
+    /** Loads the requested positions from the history, in place of those that the previous call loaded. */
+    void loadRequested() {
+        history.loadRequested(requested);
+    }
+
+    /** Returns the vector with the value at a position of {@code run} that is in the block or was requested. */
+    Vector getVector(int run, int position) {
+        return position < runs.runStarts[run] ? requested : block;
+    }
+
+    /** Returns the row of a position in {@link #getVector}. */
+    int getRow(int run, int position) {
+        return position < runs.runStarts[run] ? requestOffsets[run] + position : position;
+    }
+
     /** Overwrites {@code row} of {@code target} with the value at a position of {@code run}. */
     void loadValue(int run, int position, Vector target, int row) {
-        int distance = runs.runStarts[run] - position;
-        if (distance > 0) {
-            history.loadValue(runs.runKeyIds[run], distance, target, row);
-        } else {
-            copyRow(block, position, target, row);
-        }
+        copyRow(getVector(run, position), getRow(run, position), target, row);
     }
 
     /** Returns a reused vector whose row 0 has the given words. */

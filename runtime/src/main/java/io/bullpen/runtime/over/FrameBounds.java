@@ -2,6 +2,7 @@ package io.bullpen.runtime.over;
 
 import io.bullpen.plan.expression.Frame;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The positions that one call's frames cover in the current block. */
@@ -12,16 +13,16 @@ final class FrameBounds {
     private final TimeRanges times;
     private final CallStart callStart;
     private final TimeRanges.@Nullable Range range;
-    private final Buffers buffers;
+    private final Supplier<Buffers> buffers;
 
     /** Arrays that the calls of an argument share, so that they stay in the cache. */
     static final class Buffers {
         private final RowIndexes ends = new RowIndexes();
         private int[] starts = {};
-        private int[] firstVisible = {};
+        private int[] firstVisibleByRun = {};
     }
 
-    FrameBounds(Frame frame, ArgumentValues values, TimeRanges times, CallStart callStart, Buffers buffers) {
+    FrameBounds(Frame frame, ArgumentValues values, TimeRanges times, CallStart callStart, Supplier<Buffers> buffers) {
         this.frame = frame;
         this.times = times;
         this.callStart = callStart;
@@ -52,33 +53,46 @@ final class FrameBounds {
 
     /** Returns the position after each row's frame. */
     int[] getEnds() {
-        return frame.unit() == Frame.Unit.RANGE ? times.getPeerEnds() : buffers.ends.listRows(1, runs.rowCount);
+        return frame.unit() == Frame.Unit.RANGE
+                ? times.getPeerEnds()
+                : buffers.get().ends.listRows(1, runs.rowCount);
+    }
+
+    /** Returns {@link #getEnds}, or null if each frame ends with its own row. */
+    int @Nullable [] findPeerEnds() {
+        return frame.unit() == Frame.Unit.RANGE ? times.getPeerEnds() : null;
     }
 
     /** Returns the first position of each row's bounded frame, in an array that the next call overwrites. */
     int[] computeStarts() {
-        buffers.starts = IntArrays.grow(buffers.starts, runs.rowCount);
-        int[] starts = buffers.starts;
-        int[] firstVisible = computeFirstVisible();
-        for (int row = 0; row < runs.rowCount; row++) {
-            starts[row] = Math.max(getNominalStart(row), firstVisible[runs.runsByRow[row]]);
+        int rowCount = runs.rowCount;
+        Buffers borrowed = buffers.get();
+        int[] starts = borrowed.starts = IntArrays.grow(borrowed.starts, rowCount, 0);
+        int[] firstRetained = history.getFirstRetained();
+        int[] origins = range != null ? range.getStarts() : getEnds();
+        int distance = range != null ? 0 : (int) frame.preceding() + 1;
+        for (int row = 0; row < rowCount; row++) {
+            starts[row] = Math.max(origins[row] - distance, firstRetained[row]);
+        }
+        if (mayBeShortened()) {
+            skipHiddenRows(starts, borrowed);
         }
         return starts;
-    }
-
-    /** Returns the position before which no frame of each run starts, in an array that the next call overwrites. */
-    int[] computeFirstVisible() {
-        buffers.firstVisible = IntArrays.grow(buffers.firstVisible, runs.runCount);
-        int[] firstVisible = buffers.firstVisible;
-        for (int run = 0; run < runs.runCount; run++) {
-            firstVisible[run] = getFirstVisible(run);
-        }
-        return firstVisible;
     }
 
     /** Returns the first position of the bounded frame of the first row of {@code run}. */
     int getFirstStart(int run) {
         return Math.max(getNominalStart(runs.runStarts[run]), getFirstVisible(run));
+    }
+
+    private void skipHiddenRows(int[] starts, Buffers borrowed) {
+        int[] firstVisible = borrowed.firstVisibleByRun = IntArrays.grow(borrowed.firstVisibleByRun, runs.runCount, 0);
+        for (int run = 0; run < runs.runCount; run++) {
+            firstVisible[run] = getFirstVisible(run);
+        }
+        for (int row = 0; row < runs.rowCount; row++) {
+            starts[row] = Math.max(starts[row], firstVisible[runs.runsByRow[row]]);
+        }
     }
 
     private int getNominalStart(int row) {

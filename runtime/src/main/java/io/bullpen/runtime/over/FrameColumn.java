@@ -5,6 +5,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.runtime.ColumnReader;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,7 @@ final class FrameColumn implements ColumnReader {
             return result;
         }
         switch (call.aggregate().function()) {
-            case COUNT -> aggregates.countValues(bounds, result.getWords());
+            case COUNT -> aggregates.computeCounts(bounds, result.getWords());
             case SUM -> aggregates.computeSums(bounds, result);
             case AVG -> aggregates.computeAverages(bounds, result);
             case LAG -> loadFirstValues(bounds.computeStarts(), call.frame().preceding(), result);
@@ -88,21 +89,27 @@ final class FrameColumn implements ColumnReader {
 
     private void accumulateRuns(Vector result) {
         KeyRuns runs = values.runs;
-        int[] starts = bounds.isUnbounded() ? null : bounds.computeStarts();
-        int[] ends = bounds.getEnds();
-        for (int run = 0; run < runs.runCount; run++) {
-            if (earliest != null && hasSameFrames(earliest, run, run + 1)) {
+        // Reading another column overwrites the arrays of the bounds.
+        Vector shared = earliest == null ? null : earliest.read();
+        IntPredicate isShared = run -> earliest != null && hasSameFrames(earliest, run, run + 1);
+        accumulators.computeRuns(
+                isShared.negate(), bounds.isUnbounded() ? null : bounds.computeStarts(), bounds.getEnds(), result);
+        for (int run = 0; shared != null && run < runs.runCount; run++) {
+            if (isShared.test(run)) {
                 accumulators.removeKey(runs.runKeyIds[run]);
                 for (int row = runs.runStarts[run]; row < runs.runStarts[run + 1]; row++) {
-                    ArgumentValues.copyRow(earliest.read(), row, result, row);
+                    ArgumentValues.copyRow(shared, row, result, row);
                 }
-            } else {
-                accumulators.computeRun(run, starts, ends, result);
             }
         }
     }
 
     private void loadFirstValues(int[] starts, long minDistance, Vector result) {
+        int[] runStarts = values.runs.runStarts;
+        for (int run = 0; run < values.runs.runCount; run++) {
+            values.requestPositions(run, starts[runStarts[run]], starts[runStarts[run + 1] - 1] + 1);
+        }
+        values.loadRequested();
         for (int row = 0; row < values.runs.rowCount; row++) {
             if (row - starts[row] < minDistance) {
                 result.setMark(row, Vector.NULL);

@@ -4,6 +4,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Encodes the rows that were appended to a {@link RowHistory} and are still retained, in chunks of whole keys.
@@ -17,32 +18,36 @@ final class HistoryCodec {
     /** A chunk ends with the key that reaches this many rows, so this is part of the format. */
     private static final int CHUNK_ROWS = 4096;
 
+    private final KeyRuns runs;
     private final RowHistory history;
     private final Vector chunk;
+    private final Vector selected;
     private final RowIndexes rowIndexes = new RowIndexes();
 
     /** Creates a codec that overwrites {@code chunk}, which has the type and dictionary of the history's values. */
-    HistoryCodec(RowHistory history, Vector chunk) {
+    HistoryCodec(KeyRuns runs, RowHistory history, Vector chunk) {
+        this.runs = runs;
         this.history = history;
         this.chunk = chunk;
-        history.reserveKeys();
+        selected = new Vector(chunk.getType());
     }
 
     void writeRows(ByteWriter target, KeyChanges changes) {
         target.writeByte(history.hasValues() ? 1 : 0);
         int next = 0;
         while (next < changes.size()) {
-            chunk.reset(0);
+
             int rowCount = 0;
             for (; next < changes.size() && rowCount < CHUNK_ROWS; next++) {
                 int keyId = changes.keyIds()[next];
                 int size = history.getKeySize(keyId);
                 target.writeVarint(size);
-                chunk.ensureCapacity(rowCount + size);
+
                 int newRowCount = changes.countNewRows(next, size);
-                history.loadValues(keyId, newRowCount, chunk, rowCount);
+                history.requestValues(keyId, newRowCount, newRowCount);
                 rowCount += newRowCount;
             }
+            history.loadRequested(chunk);
             if (history.hasValues()) {
                 VectorCodec.writeRows(target, chunk, rowIndexes.listRows(0, rowCount), rowCount);
             }
@@ -72,17 +77,36 @@ final class HistoryCodec {
             }
             if (hasValues) {
                 VectorCodec.readRows(source, chunk, rowCount);
-                history.stageValues(chunk, rowCount);
             }
-            int start = 0;
+            runs.reserveRows(rowCount);
+            int[] selectedRows = addRuns(changes, sizes, first, next);
+            if (hasValues) {
+                selected.gather(chunk, selectedRows, selectedRows.length);
+            }
+            history.stageBlock(hasValues ? selected : null);
+            history.appendBlock();
             for (int i = first; i < next; i++) {
-                int end = start + changes.countNewRows(i, sizes[i]);
-                if (changes.isSelected(i)) {
-                    boolean contiguous = keepsEarlierRows && changes.appendedCounts()[i] == sizes[i];
-                    history.appendRows(changes.keyIds()[i], start, end, contiguous ? RowHistory.UNLIMITED : sizes[i]);
+                if (changes.isSelected(i) && !(keepsEarlierRows && changes.appendedCounts()[i] == sizes[i])) {
+                    history.trimKey(changes.keyIds()[i], sizes[i]);
                 }
-                start = end;
             }
         }
+    }
+
+    /** Adds a run for each selected key of {@code [first, end)} that has new rows, and returns those rows of the chunk. */
+    private int[] addRuns(KeyChanges changes, int[] sizes, int first, int end) {
+        IntArrayList selectedRows = new IntArrayList();
+        int firstRow = 0;
+        for (int i = first; i < end; i++) {
+            int length = changes.countNewRows(i, sizes[i]);
+            if (changes.isSelected(i) && length > 0) {
+                runs.addRun(changes.keyIds()[i], length);
+                for (int row = firstRow; row < firstRow + length; row++) {
+                    selectedRows.add(row);
+                }
+            }
+            firstRow += length;
+        }
+        return selectedRows.toIntArray();
     }
 }

@@ -4,12 +4,16 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.state.KeyTable;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The runs of the current block, and the number of rows that each key had before it. */
 final class KeyRuns {
     final KeyTable keys;
+    final KeyRecords records = new KeyRecords();
+
     /** Lends buffers until the end of the block. */
     final BufferPool.Borrower borrower;
 
@@ -22,77 +26,132 @@ final class KeyRuns {
 
     int[] runsByRow = {};
 
-    private long[] keyRowCounts = {};
+    private final int rowCountField = records.allocateField();
+    private final Supplier<Buffers> buffers;
+    private final List<Supplier<Vector>> keyBuffers;
+    private final Vector[] runKeys;
+
+    private static final class Buffers {
+        int[] runKeyIds = {};
+        int[] runStarts = {};
+        int[] runsByRow = {};
+    }
 
     KeyRuns(List<SqlType> keyTypes, BufferPool pool) {
         borrower = pool.createBorrower();
+        buffers = borrower.bindBuffer(Buffers.class, Buffers::new);
+        keyBuffers = keyTypes.stream().map(borrower::bindVector).toList();
+        runKeys = new Vector[keyTypes.size()];
         keys = new KeyTable(keyTypes);
     }
 
+    /** Finds the runs by comparing adjacent rows, so that a key is looked up once per run. */
     void beginBlock(Vector[] keyColumns, int blockRowCount) {
+        reserveRows(blockRowCount);
         rowCount = blockRowCount;
-        if (runStarts.length <= rowCount) {
-            int capacity = Math.max(rowCount + 1, runStarts.length * 2);
-            runStarts = new int[capacity];
-            runKeyIds = new int[capacity];
-            runsByRow = new int[capacity];
+        Arrays.fill(runsByRow, 0, rowCount, 0);
+        runsByRow[0] = 1;
+        for (Vector column : keyColumns) {
+            flagChanges(column, rowCount, runsByRow);
         }
-        internKeys(keyColumns, rowCount, runsByRow);
-        replaceKeyIdsByRuns();
+        runCount = replaceFlagsByRuns(runsByRow, rowCount, runStarts);
+        for (int i = 0; i < runKeys.length; i++) {
+            runKeys[i] = keyBuffers.get(i).get();
+            runKeys[i].gather(keyColumns[i], runStarts, runCount);
+        }
+        internKeys(runKeys, runCount, runKeyIds);
+        records.prefetchRecords(runKeyIds, runCount);
         checkDistinctKeys();
     }
 
+    /** Starts an empty block with room for {@code capacity} rows. */
+    void reserveRows(int capacity) {
+        Buffers borrowed = buffers.get();
+        runKeyIds = borrowed.runKeyIds = IntArrays.grow(borrowed.runKeyIds, capacity, 0);
+        runStarts = borrowed.runStarts = IntArrays.grow(borrowed.runStarts, capacity + 1, 0);
+        runsByRow = borrowed.runsByRow = IntArrays.grow(borrowed.runsByRow, capacity + 1, 0);
+        rowCount = 0;
+        runCount = 0;
+    }
+
+    /** Adds a run to a block of restored rows, which has no {@link #finishBlock}. */
+    void addRun(int keyId, int length) {
+        Arrays.fill(runsByRow, rowCount, rowCount + length, runCount);
+        rowCount += length;
+        runKeyIds[runCount++] = keyId;
+        runStarts[runCount] = rowCount;
+    }
+
     void finishBlock() {
-        borrower.returnBuffers();
         for (int run = 0; run < runCount; run++) {
-            addRows(runKeyIds[run], runStarts[run + 1] - runStarts[run]);
+            addRows(runKeyIds[run], getRunLength(run));
         }
+        borrower.returnBuffers();
     }
 
     void internKeys(Vector[] keyColumns, int count, int[] keyIds) {
         keys.internKeys(keyColumns, count, keyIds);
-        keyRowCounts = LongArrays.grow(keyRowCounts, keys.size());
+        records.reserveKeys(keys.size());
+    }
+
+    int getRunLength(int run) {
+        return runStarts[run + 1] - runStarts[run];
     }
 
     long getKeyRowCount(int keyId) {
-        return keyRowCounts[keyId];
+        return records.getField(keyId, rowCountField);
     }
 
     void addRows(int keyId, long count) {
-        keyRowCounts[keyId] += count;
+        records.setField(keyId, rowCountField, getKeyRowCount(keyId) + count);
     }
 
     long getRetainedBytes() {
-        return keys.getRetainedBytes() + (long) keyRowCounts.length * Long.BYTES;
+        return keys.getRetainedBytes() + records.getRetainedBytes();
     }
 
     /** Marks each run's key by complementing its row count, and then removes the marks. */
     private void checkDistinctKeys() {
         for (int run = 0; run < runCount; run++) {
-            if (keyRowCounts[runKeyIds[run]] < 0) {
+            long keyRowCount = getKeyRowCount(runKeyIds[run]);
+            if (keyRowCount < 0) {
                 throw new IllegalStateException(
                         "row " + runStarts[run] + " is not adjacent to the earlier rows of its key");
             }
-            keyRowCounts[runKeyIds[run]] ^= -1;
+            records.setField(runKeyIds[run], rowCountField, ~keyRowCount);
         }
         for (int run = 0; run < runCount; run++) {
-            keyRowCounts[runKeyIds[run]] ^= -1;
+            records.setField(runKeyIds[run], rowCountField, ~getKeyRowCount(runKeyIds[run]));
         }
     }
 
-    /** Has no branch on the data, because the lengths of short runs are unpredictable. */
-    private void replaceKeyIdsByRuns() {
+    /** Sets the flag of each row that differs from its predecessor to 1. */
+    private static void flagChanges(Vector column, int rowCount, int[] flags) {
+        long[] words = column.getWords();
+        if (column.isPlain()) {
+            for (int row = 1; row < rowCount; row++) {
+                long difference = words[row] ^ words[row - 1];
+                flags[row] |= (int) ((difference | -difference) >>> 63);
+            }
+            return;
+        }
+        for (int row = 1; row < rowCount; row++) {
+            byte mark = column.getMark(row);
+            long difference = (words[row] ^ words[row - 1]) | (column.getHighWord(row) ^ column.getHighWord(row - 1));
+            difference = (mark == Vector.PRESENT ? difference : 0) | (mark ^ column.getMark(row - 1));
+            flags[row] |= (int) ((difference | -difference) >>> 63);
+        }
+    }
+
+    /** Returns the run count. Has no branch on the data, because the lengths of short runs are unpredictable. */
+    private static int replaceFlagsByRuns(int[] runsByRow, int rowCount, int[] runStarts) {
         int count = 0;
-        int previousKeyId = -1;
         for (int row = 0; row < rowCount; row++) {
-            int keyId = runsByRow[row];
             runStarts[count] = row;
-            runKeyIds[count] = keyId;
-            count += ((keyId - previousKeyId) | (previousKeyId - keyId)) >>> 31;
+            count += runsByRow[row];
             runsByRow[row] = count - 1;
-            previousKeyId = keyId;
         }
         runStarts[count] = rowCount;
-        runCount = count;
+        return count;
     }
 }

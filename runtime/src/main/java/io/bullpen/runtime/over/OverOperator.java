@@ -3,6 +3,7 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
@@ -17,14 +18,29 @@ import org.jspecify.annotations.Nullable;
  * in event order. If there is a RANGE frame, a step must hold all rows of each of its event times.
  */
 public final class OverOperator implements StatefulOperator {
+    /** Fewer keys than this are not worth a search for expired ones. */
+    static final int MIN_EVICTION_KEY_COUNT = 1 << 14;
+
+    private static final long KEYS_PER_LIVE_KEY = 4;
+
+    private final PhysicalOperator.Over plan;
     private final InputBinder binder;
     private final BatchConsumer consumer;
-    private final OverState state;
+
     /** Null unless there is a RANGE frame. */
     private final @Nullable StepBuffer stepBuffer;
 
+    private OverState state;
+    private long evictionKeyCount;
+
     public OverOperator(PhysicalOperator.Over plan, InputBinder input, BatchConsumer consumer) {
+        this.plan = plan;
         this.consumer = consumer;
+        evictionKeyCount = plan.calls().stream()
+                        .map(started -> started.call().frame())
+                        .allMatch(frame -> frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED)
+                ? MIN_EVICTION_KEY_COUNT
+                : Long.MAX_VALUE;
         stepBuffer = OverState.hasRangeFrame(plan) ? new StepBuffer(input) : null;
         binder = stepBuffer != null ? stepBuffer : input;
         state = new OverState(plan, binder);
@@ -38,6 +54,19 @@ public final class OverOperator implements StatefulOperator {
     public ColumnReader bindOutput(ColumnReference column) {
         ColumnReader blockColumn = bindBlockColumn(column);
         return stepBuffer == null ? blockColumn : stepBuffer.sliceColumn(blockColumn, column.type());
+    }
+
+    /** Frees the keys whose rows have left all frames. Waiting for many new keys amortizes the copy. */
+    @Override
+    public void beginStep(Step step) {
+        if (state.runs.keys.size() < evictionKeyCount) {
+            return;
+        }
+        int[] liveKeyIds = state.times.listLiveKeys();
+        OverState compact = new OverState(plan, binder);
+        compact.copyStates(state, liveKeyIds);
+        state = compact;
+        evictionKeyCount = Math.max(MIN_EVICTION_KEY_COUNT, KEYS_PER_LIVE_KEY * liveKeyIds.length);
     }
 
     @Override

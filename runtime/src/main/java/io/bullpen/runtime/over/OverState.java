@@ -126,6 +126,13 @@ final class OverState {
         }
     }
 
+    void copyStates(OverState source, int[] sourceKeyIds) {
+        ByteWriter states = new ByteWriter();
+        source.writeStates(states, sourceKeyIds);
+        ByteReader reader = new ByteReader(states.toSlice());
+        appendStates(reader, readKeys(reader));
+    }
+
     /** Makes the keys as if they had never had a row, so that snapshots omit them. */
     void clearStates(int[] keyIds) {
         for (int keyId : keyIds) {

@@ -1,55 +1,47 @@
 package io.bullpen.runtime.over;
 
 import io.bullpen.data.Decimals;
-import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.Frame;
 import io.bullpen.runtime.expression.MagnitudeBounds;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.Supplier;
 
 /** COUNT, and SUM and AVG of exact numbers, as differences of prefix sums. Requires that each sum fits a word. */
 final class PrefixAggregates {
-    /** Below twice this, truncating the quotient of two doubles gives the quotient of the integers. */
-    private static final double MAX_DIVIDEND = 0x1p52;
+    /** Outweighs three rounding errors, and so moves a tie away from zero. */
+    private static final double TIE_FACTOR = 1 + 0x1p-51;
+
+    /** Below this, {@link #TIE_FACTOR} moves no other quotient to or across a tie. */
+    private static final double MAX_DIVIDEND = 0x1p49;
 
     private final ArgumentValues values;
+    private final Supplier<Counts> countBuffer;
 
-    /** The number of values in each frame that was last summed. */
-    private final Supplier<Vector> countBuffer;
+    /** The number of values in each frame that was last counted. */
+    private static final class Counts {
+        int[] elements = {};
+    }
 
     PrefixAggregates(ArgumentValues values) {
         this.values = values;
-        countBuffer = values.runs.borrower.bindVector(SqlType.BIGINT);
+        countBuffer = values.runs.borrower.bindBuffer(Counts.class, Counts::new);
     }
 
-    void countValues(FrameBounds bounds, long[] target) {
-        int[] starts = bounds.computeStarts();
-        int[] ends = bounds.getEnds();
-        if (values.history.hasNulls()) {
-            values.history.countNulls(starts, ends, target);
-        } else {
-            Arrays.fill(target, 0, values.runs.rowCount, 0);
-        }
+    void computeCounts(FrameBounds bounds, long[] target) {
+        int[] counts = countValues(bounds, bounds.computeStarts(), target);
         for (int row = 0; row < values.runs.rowCount; row++) {
-            target[row] = ends[row] - starts[row] - target[row];
+            target[row] = counts[row];
         }
     }
 
     void computeSums(FrameBounds bounds, Vector target) {
-        countBuffer.get().reset(values.runs.rowCount);
-        long[] counts = countBuffer.get().getWords();
-        Frame frame = bounds.getFrame();
-        if (frame.unit() == Frame.Unit.ROWS && !values.history.hasNulls()) {
-            values.history.sumTrailingRows(
-                    (int) frame.preceding(), bounds.computeFirstVisible(), target.getWords(), counts);
-            return;
-        }
-        values.history.sumWords(bounds.computeStarts(), bounds.getEnds(), target.getWords());
-        countValues(bounds, counts);
-        for (int row = 0; row < values.runs.rowCount; row++) {
+        int[] starts = bounds.computeStarts();
+        int[] counts = countValues(bounds, starts, target.getWords());
+        values.history.sumWords(starts, bounds.findPeerEnds(), target.getWords());
+        for (int row = 0; values.history.hasNulls() && row < values.runs.rowCount; row++) {
             if (counts[row] == 0) {
                 target.setMark(row, Vector.NULL);
+                counts[row] = 1;
             }
         }
     }
@@ -57,27 +49,41 @@ final class PrefixAggregates {
     void computeAverages(FrameBounds bounds, Vector target) {
         computeSums(bounds, target);
         long[] sums = target.getWords();
-        long[] counts = countBuffer.get().getWords();
+        int[] counts = countBuffer.get().elements;
         int rowCount = values.runs.rowCount;
         int scale = values.type.scale();
         long multiplier = Decimals.getPowerOfTen(target.getType().scale() - scale);
         if (MagnitudeBounds.computeIntegerBound(sums, rowCount) * (double) multiplier < MAX_DIVIDEND) {
-            divideSums(sums, multiplier, counts, rowCount);
+            divideSums(sums, (double) multiplier * TIE_FACTOR, counts, rowCount);
             return;
         }
         for (int row = 0; row < rowCount; row++) {
-            if (counts[row] > 0) {
-                Decimals.divide(sums[row] >> 63, sums[row], scale, 0, counts[row], 0, target, row);
-            }
+            Decimals.divide(sums[row] >> 63, sums[row], scale, 0, counts[row], 0, target, row);
         }
     }
 
-    /** Rounds half up. Processors have vector instructions to divide doubles, but none to divide integers. */
-    private static void divideSums(long[] sums, long multiplier, long[] counts, int rowCount) {
+    /** Returns the number of values in each frame that are not NULL. Overwrites {@code scratch}. */
+    private int[] countValues(FrameBounds bounds, int[] starts, long[] scratch) {
+        int rowCount = values.runs.rowCount;
+        Counts buffer = countBuffer.get();
+        int[] counts = buffer.elements = IntArrays.grow(buffer.elements, rowCount, 0);
+        int[] ends = bounds.getEnds();
         for (int row = 0; row < rowCount; row++) {
-            long sign = sums[row] >> 63;
-            long dividend = sums[row] * multiplier + (((counts[row] >> 1) ^ sign) - sign);
-            sums[row] = (long) ((double) dividend / (double) counts[row]);
+            counts[row] = ends[row] - starts[row];
+        }
+        if (values.history.hasNulls()) {
+            values.history.countNulls(starts, bounds.findPeerEnds(), scratch);
+            for (int row = 0; row < rowCount; row++) {
+                counts[row] -= (int) scratch[row];
+            }
+        }
+        return counts;
+    }
+
+    /** Rounds half up. Processors have vector instructions to divide doubles, but none to divide integers. */
+    private static void divideSums(long[] sums, double multiplier, int[] counts, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            sums[row] = (long) Math.rint((double) sums[row] * multiplier / counts[row]);
         }
     }
 }

@@ -1,99 +1,180 @@
 package io.bullpen.runtime.over;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
- * Prefix sums of one word of each row. Rings are in pages, so growth copies nothing. Entries are stored modulo 2^32
- * until {@link #widenEntries} and then modulo 2^64, so only their differences have a meaning.
+ * Prefix sums of one word of each row. Entries are stored modulo 2^32 until {@link #widenEntries} and then modulo 2^64,
+ * so only their differences have a meaning. A key's record repeats its head entry, so appending never reads a ring.
  */
 final class PrefixLane {
-    private static final int PAGE_BITS = 12;
-    private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
+    private static final int INACTIVE = -1;
 
-    /** Element i is the sum of the rows of the block before row i, regardless of their keys. */
-    long[] blockSums = {0};
+    private final KeyRuns runs;
+    private final KeyRecords records;
+    private final Supplier<Buffers> buffers;
+
+    private int headField = INACTIVE;
+    private int[] narrowEntries = {};
+    private long[] wideEntries = {};
+    private boolean wide;
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
     long prefetchedBits;
 
-    private int[][] narrowPages = new int[1][];
-    private long[][] widePages = new long[1][];
-    private int pageCount;
-    private boolean wide;
+    private static final class Buffers {
+        /** The entry that follows each row of the block. */
+        long[] endEntries = {};
+    }
+
+    PrefixLane(KeyRuns runs) {
+        this.runs = runs;
+        records = runs.records;
+        buffers = runs.borrower.bindBuffer(Buffers.class, Buffers::new);
+    }
 
     boolean isWide() {
         return wide;
     }
 
-    /** Sign-extends all entries. The caller must then repair the rings whose entries have wrapped around. */
-    void widenEntries() {
-        for (int page = 0; page < pageCount; page++) {
-            widePages[page] = Arrays.stream(narrowPages[page]).asLongStream().toArray();
-            narrowPages[page] = new int[0];
+    /** Requires that each entry differs from its ring's head by less than 2^31. */
+    void widenEntries(KeyRings rings) {
+        wideEntries = new long[narrowEntries.length];
+        for (int keyId = 0; isActive() && keyId < runs.keys.size(); keyId++) {
+            long head = records.getField(keyId, headField);
+            for (int distance = 0; distance <= rings.getSize(keyId); distance++) {
+                int address = rings.getAddress(keyId, distance);
+                int difference = narrowEntries[address] - (int) head;
+                wideEntries[address] = head + difference;
+            }
         }
+        narrowEntries = new int[0];
         wide = true;
     }
 
     /** Returns false while the word of every row so far is 0, and the lane has no storage. */
     boolean isActive() {
-        return pageCount > 0;
+        return headField != INACTIVE;
     }
 
-    /** Activates the lane, and makes the addresses below {@code addressLimit} valid. New entries are 0. */
+    void allocateField() {
+        headField = records.allocateField();
+    }
+
+    void releaseField() {
+        records.releaseField(headField);
+    }
+
+    /** Makes the addresses below {@code addressLimit} valid. New entries are 0. */
     void ensureAddresses(int addressLimit) {
-        while (pageCount <= (addressLimit - 1) >>> PAGE_BITS) {
-            if (pageCount == widePages.length) {
-                narrowPages = Arrays.copyOf(narrowPages, pageCount * 2);
-                widePages = Arrays.copyOf(widePages, pageCount * 2);
-            }
-            if (wide) {
-                widePages[pageCount++] = new long[PAGE_ENTRIES];
-            } else {
-                narrowPages[pageCount++] = new int[PAGE_ENTRIES];
-            }
+        if (wide) {
+            wideEntries = LongArrays.grow(wideEntries, addressLimit);
+        } else {
+            narrowEntries = IntArrays.grow(narrowEntries, addressLimit);
         }
     }
 
-    long[] reserveBlock(int rowCount) {
-        blockSums = LongArrays.grow(blockSums, rowCount + 1);
-        return blockSums;
+    /**
+     * Computes the entries of the block from the word of each row, and advances the heads in the records. The entry that
+     * precedes a row is stored at {@code blockAddress + row}, so that one load finds the start of any frame.
+     */
+    void stageWords(long[] words, int blockAddress) {
+        Buffers borrowed = buffers.get();
+        long[] endEntries = borrowed.endEntries = LongArrays.grow(borrowed.endEntries, runs.rowCount, 0);
+        for (int run = 0; run < runs.runCount; run++) {
+            endEntries[runs.runStarts[run]] = records.getField(runs.runKeyIds[run], headField);
+        }
+        accumulateWords(words, blockAddress, endEntries);
+        for (int run = 0; run < runs.runCount; run++) {
+            records.setField(runs.runKeyIds[run], headField, endEntries[runs.runStarts[run + 1] - 1]);
+        }
     }
 
-    long getEntry(int address) {
-        int index = address & (PAGE_ENTRIES - 1);
-        return wide ? widePages[address >>> PAGE_BITS][index] : narrowPages[address >>> PAGE_BITS][index];
+    /** Sums each row of the block and its key's earlier rows that follow the entry at {@code addresses[row]}. */
+    void sumFrames(int[] addresses, long[] target) {
+
+        prefetchEntries(addresses);
+        long[] endEntries = buffers.get().endEntries;
+        int rowCount = runs.rowCount;
+        for (int row = 0; row < rowCount; row++) {
+            target[row] = subtractEntry(endEntries[row], addresses[row]);
+        }
     }
 
-    /** Loads entries in a loop that is as short as possible, so that many cache misses overlap. */
-    void prefetchEntries(int[] addresses, int count) {
-        long bits = 0;
+    /** Adds to each element of {@code target} the rows after its own and before {@code ends[row]}. */
+    void addFollowingRows(int[] ends, long[] target) {
+        long[] endEntries = buffers.get().endEntries;
+        for (int row = 0; row < runs.rowCount; row++) {
+            target[row] += endEntries[ends[row] - 1] - endEntries[row];
+        }
+    }
+
+    /** Loads {@code count} words. {@code addressPairs} has the entry before and the entry after each of them. */
+    void loadWords(int[] addressPairs, int count, long[] target) {
         for (int i = 0; i < count; i++) {
-            bits |= getEntry(addresses[i]);
+            target[i] = loadWord(addressPairs[2 * i], addressPairs[2 * i + 1]);
+        }
+    }
+
+    long loadWord(int addressBefore, int addressAfter) {
+        return subtractEntry(getEntry(addressAfter), addressBefore);
+    }
+
+    /** Stores the entry that follows each row of the block, in row order. */
+    void storeEndEntries(int[] addresses) {
+        long[] endEntries = buffers.get().endEntries;
+        for (int row = 0; row < runs.rowCount; row++) {
+            setEntry(addresses[row], endEntries[row]);
+        }
+    }
+
+    void copyEntries(int sourceAddress, int targetAddress, int count) {
+        Object entries = wide ? wideEntries : narrowEntries;
+        System.arraycopy(entries, sourceAddress, entries, targetAddress, count);
+    }
+
+    long getRetainedBytes() {
+        return (long) narrowEntries.length * Integer.BYTES + (long) wideEntries.length * Long.BYTES;
+    }
+
+    /** Takes each run's head from its first element of {@code endEntries}, without a branch. */
+    private void accumulateWords(long[] words, int blockAddress, long[] endEntries) {
+        long entry = 0;
+        int previousRun = -1;
+        for (int row = 0; row < runs.rowCount; row++) {
+            int run = runs.runsByRow[row];
+            int startMask = previousRun - run;
+            entry = (entry & ~startMask) | (endEntries[row] & startMask);
+            setEntry(blockAddress + row, entry);
+            entry += words[row];
+            endEntries[row] = entry;
+            previousRun = run;
+        }
+    }
+
+    private long subtractEntry(long entry, int earlierAddress) {
+        return wide ? entry - wideEntries[earlierAddress] : (int) entry - narrowEntries[earlierAddress];
+    }
+
+    /** Loads the first entry of each run. Nearly every load misses the cache, so more misses overlap than in a loop over rows. */
+    private void prefetchEntries(int[] addresses) {
+        long bits = 0;
+        for (int run = 0; run < runs.runCount; run++) {
+            bits |= getEntry(addresses[runs.runStarts[run]]);
         }
         prefetchedBits = bits;
     }
 
-    void setEntry(int address, long sum) {
+    private long getEntry(int address) {
+        return wide ? wideEntries[address] : narrowEntries[address];
+    }
+
+    private void setEntry(int address, long entry) {
         if (wide) {
-            widePages[address >>> PAGE_BITS][address & (PAGE_ENTRIES - 1)] = sum;
+            wideEntries[address] = entry;
         } else {
-            narrowPages[address >>> PAGE_BITS][address & (PAGE_ENTRIES - 1)] = (int) sum;
+            narrowEntries[address] = (int) entry;
         }
-    }
-
-    /** Returns the sum of the rows between the entry at {@code earlierAddress} and {@code entry}. */
-    long subtractFrom(long entry, int earlierAddress) {
-        long difference = entry - getEntry(earlierAddress);
-        return wide ? difference : (int) difference;
-    }
-
-    long subtractEntries(int address, int earlierAddress) {
-        return isActive() ? subtractFrom(getEntry(address), earlierAddress) : 0;
-    }
-
-    long getRetainedBytes() {
-        return (long) pageCount * PAGE_ENTRIES * (wide ? Long.BYTES : Integer.BYTES)
-                + (long) blockSums.length * Long.BYTES;
     }
 }

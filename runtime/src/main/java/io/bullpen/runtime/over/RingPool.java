@@ -13,6 +13,9 @@ final class RingPool {
     /** Address 0 is never written. It is the ring of every key that has no rows. */
     private int addressLimit = 1;
 
+    private int blockAddress;
+    private int blockCapacity;
+
     RingPool(int maxCapacity) {
         this.maxCapacity = maxCapacity;
         Arrays.setAll(freeAddresses, _ -> new IntArrayList());
@@ -25,11 +28,16 @@ final class RingPool {
 
     int allocateRing(int capacity) {
         IntArrayList free = getFreeAddresses(capacity);
-        if (!free.isEmpty()) {
-            return free.popInt();
+        return free.isEmpty() ? allocateAddresses(capacity) : free.popInt();
+    }
+
+    /** Returns the first of {@code entryCount} addresses that belong to no ring. Later calls return them again. */
+    int reserveBlock(int entryCount) {
+        if (entryCount > blockCapacity) {
+            blockCapacity = Math.max(entryCount, 2 * blockCapacity);
+            blockAddress = allocateAddresses(blockCapacity);
         }
-        addressLimit = Math.addExact(addressLimit, capacity);
-        return addressLimit - capacity;
+        return blockAddress;
     }
 
     void releaseRing(int address, int capacity) {
@@ -44,5 +52,10 @@ final class RingPool {
 
     private IntArrayList getFreeAddresses(int capacity) {
         return freeAddresses[Integer.numberOfLeadingZeros(capacity - 1)];
+    }
+
+    private int allocateAddresses(int count) {
+        addressLimit = Math.addExact(addressLimit, count);
+        return addressLimit - count;
     }
 }

@@ -31,7 +31,7 @@ import java.util.TreeMap;
  * of slices. The combiner's copy starts from the state that the owner sends in the first step of a plan.
  */
 public final class SliceBoundaries {
-    private final OverState operatorState;
+    private final OverOperator operator;
     private final OverState tails;
     private final OverState combined;
     private final Placement placement;
@@ -65,14 +65,14 @@ public final class SliceBoundaries {
     public SliceBoundaries(
             PhysicalOperator.Over plan, OverOperator operator, InputBinder slicedInput, Placement placement) {
         this.placement = placement;
-        operatorState = operator.getState();
+        this.operator = operator;
         tails = new OverState(plan, slicedInput);
         combined = new OverState(plan, slicedInput);
         int taskCount = placement.taskCount();
         initialChannel = new StateChannel(taskCount, messages -> replaceStates(combined, messages));
         tailChannel = new StateChannel(taskCount, this::combineTails);
-        boundaryChannel =
-                new StateChannel(taskCount, messages -> loadedKeyIds.addAll(replaceStates(operatorState, messages)));
+        boundaryChannel = new StateChannel(
+                taskCount, messages -> loadedKeyIds.addAll(replaceStates(operator.getState(), messages)));
         finalChannel = new StateChannel(taskCount, messages -> finalStates = messages);
     }
 
@@ -98,7 +98,7 @@ public final class SliceBoundaries {
     public void sendTails() {
         if (!initialStatesSent) {
             initialStatesSent = true;
-            sendStates(initialChannel, operatorState, listOwnedSlicedKeys(), placement.combinerOffset());
+            sendStates(initialChannel, operator.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
         }
         int[] keyIds = tailKeyIds.toIntArray();
         sendStates(tailChannel, tails, keyIds, placement.combinerOffset());
@@ -109,9 +109,9 @@ public final class SliceBoundaries {
 
     /** Ends the third stage, after the operator has finished the step. */
     public void restoreOwnership() {
-        operatorState.clearStates(loadedKeyIds.toIntArray());
+        operator.getState().clearStates(loadedKeyIds.toIntArray());
         loadedKeyIds.clear();
-        replaceStates(operatorState, finalStates);
+        replaceStates(operator.getState(), finalStates);
         finalStates = List.of();
     }
 
@@ -131,8 +131,8 @@ public final class SliceBoundaries {
     }
 
     private int[] listOwnedSlicedKeys() {
-        int[] keyIds = operatorState.snapshots.listChanges(true).keyIds();
-        Vector[] keys = operatorState.runs.keys.gatherKeys(keyIds, keyIds.length);
+        int[] keyIds = operator.getState().snapshots.listChanges(true).keyIds();
+        Vector[] keys = operator.getState().runs.keys.gatherKeys(keyIds, keyIds.length);
         return Arrays.stream(placement.slicedKeys().selectKeys(keys, keyIds.length))
                 .map(index -> keyIds[index])
                 .toArray();

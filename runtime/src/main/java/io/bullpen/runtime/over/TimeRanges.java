@@ -4,16 +4,17 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.List;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Finds the positions at which RANGE frames start and end, from the event times of each key. */
 final class TimeRanges {
     private final KeyRuns runs;
     private final RowHistory history;
     private final NavigableMap<Long, Range> rangesByLength = new TreeMap<>();
-    private final Vector loadedTime = Vector.of(SqlType.BIGINT, List.of(0L));
+    private final Vector loadedTimes = new Vector(SqlType.BIGINT);
     private int[] peerEnds = {};
 
     TimeRanges(KeyRuns runs) {
@@ -40,18 +41,17 @@ final class TimeRanges {
         if (rangesByLength.isEmpty()) {
             return;
         }
-        history.beginBlock();
-        history.stageValues(timeColumn, runs.rowCount);
+        history.stageBlock(timeColumn);
         rangesByLength.values().forEach(range -> range.findStarts(times));
+        history.appendBlock();
         Range longest = rangesByLength.lastEntry().getValue();
         for (int run = 0; run < runs.runCount; run++) {
-            history.appendRows(
-                    runs.runKeyIds[run], runs.runStarts[run], runs.runStarts[run + 1], longest.countLastFrame(run));
+            history.trimKey(runs.runKeyIds[run], longest.countLastFrame(run));
         }
     }
 
     HistoryCodec createCodec() {
-        return new HistoryCodec(history, new Vector(SqlType.BIGINT));
+        return new HistoryCodec(runs, history, new Vector(SqlType.BIGINT));
     }
 
     /** Appends the times of later rows, and discards those that have left the longest frame. */
@@ -60,12 +60,29 @@ final class TimeRanges {
         long precedingNanos = rangesByLength.lastKey();
         for (int keyId : changes.keyIds()) {
             int size = history.getKeySize(keyId);
-            long lastTime = size == 0 ? 0 : loadRetainedTime(keyId, 1);
-            while (size > 0 && Long.compareUnsigned(lastTime - loadRetainedTime(keyId, size), precedingNanos) > 0) {
+            long lastTime = size == 0 ? 0 : history.loadWord(keyId, 1);
+            while (size > 0 && Long.compareUnsigned(lastTime - history.loadWord(keyId, size), precedingNanos) > 0) {
                 size--;
             }
             history.trimKey(keyId, size);
         }
+    }
+
+    /** Returns the keys with a row that can be in the frame of a later step, whose rows follow all retained ones. */
+    int[] listLiveKeys() {
+        int[] keyIds = IntStream.range(0, runs.keys.size())
+                .filter(keyId -> history.getKeySize(keyId) > 0)
+                .toArray();
+        for (int keyId : keyIds) {
+            history.requestValues(keyId, 1, 1);
+        }
+        history.loadRequested(loadedTimes);
+        long[] lastTimes = loadedTimes.getWords();
+        long latestTime = Arrays.stream(lastTimes, 0, keyIds.length).max().orElse(0);
+        return IntStream.range(0, keyIds.length)
+                .filter(i -> Long.compareUnsigned(latestTime - lastTimes[i], rangesByLength.lastKey()) <= 0)
+                .map(i -> keyIds[i])
+                .toArray();
     }
 
     int countRetainedRows(int keyId) {
@@ -74,9 +91,7 @@ final class TimeRanges {
 
     void clearKey(int keyId) {
         for (Range range : rangesByLength.values()) {
-            if (keyId < range.lastFrameSizes.length) {
-                range.lastFrameSizes[keyId] = 0;
-            }
+            runs.records.setField(keyId, range.lastFrameSizeField, 0);
         }
         if (hasRanges()) {
             history.trimKey(keyId, 0);
@@ -84,16 +99,11 @@ final class TimeRanges {
     }
 
     long getRetainedBytes() {
-        return history.getRetainedBytes() + (long) rangesByLength.size() * runs.keys.size() * Integer.BYTES;
+        return history.getRetainedBytes();
     }
 
     boolean hasRanges() {
         return !rangesByLength.isEmpty();
-    }
-
-    private long loadRetainedTime(int keyId, int distance) {
-        history.loadValue(keyId, distance, loadedTime, 0);
-        return loadedTime.getWords()[0];
     }
 
     /** The frames of one bounded length. */
@@ -103,7 +113,7 @@ final class TimeRanges {
         private int maxFrameRows = 1;
 
         /** The row count of each key's last frame, where the search resumes. It is 0 after a restore. */
-        private int[] lastFrameSizes = {};
+        private final int lastFrameSizeField = runs.records.allocateField();
 
         private Range(long precedingNanos) {
             this.precedingNanos = precedingNanos;
@@ -124,11 +134,10 @@ final class TimeRanges {
 
         private void findStarts(long[] times) {
             starts = IntArrays.grow(starts, runs.rowCount);
-            lastFrameSizes = IntArrays.grow(lastFrameSizes, runs.keys.size());
+            prefetchFirstTimes();
             for (int run = 0; run < runs.runCount; run++) {
                 int keyId = runs.runKeyIds[run];
-                int start = runs.runStarts[run]
-                        - (lastFrameSizes[keyId] > 0 ? lastFrameSizes[keyId] : history.getRunSize(run));
+                int start = runs.runStarts[run] - countCandidates(keyId);
                 long startTime = loadTime(times, run, start);
                 for (int row = runs.runStarts[run]; row < runs.runStarts[run + 1]; row++) {
                     while (Long.compareUnsigned(times[row] - startTime, precedingNanos) > 0) {
@@ -137,15 +146,29 @@ final class TimeRanges {
                     starts[row] = start;
                     maxFrameRows = Math.max(maxFrameRows, peerEnds[row] - start);
                 }
-                lastFrameSizes[keyId] = countLastFrame(run);
+                runs.records.setField(keyId, lastFrameSizeField, countLastFrame(run));
             }
+        }
+
+        /** Returns how many retained rows of a key may still be in its next frame. */
+        private int countCandidates(int keyId) {
+            int lastFrameSize = (int) runs.records.getField(keyId, lastFrameSizeField);
+            return lastFrameSize > 0 ? lastFrameSize : history.getKeySize(keyId);
+        }
+
+        private void prefetchFirstTimes() {
+            for (int run = 0; run < runs.runCount; run++) {
+                int candidateCount = countCandidates(runs.runKeyIds[run]);
+                history.requestValues(runs.runKeyIds[run], candidateCount, Math.min(candidateCount, 1));
+            }
+            history.loadRequested(loadedTimes);
         }
 
         private long loadTime(long[] times, int run, int position) {
             if (position >= runs.runStarts[run]) {
                 return times[position];
             }
-            return loadRetainedTime(runs.runKeyIds[run], runs.runStarts[run] - position);
+            return history.loadWord(runs.runKeyIds[run], runs.runStarts[run] - position);
         }
     }
 }

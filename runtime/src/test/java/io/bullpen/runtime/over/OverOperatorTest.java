@@ -90,7 +90,7 @@ class OverOperatorTest {
     @Test
     void roundsAveragesOnBothSidesOfTheLimitOfDoubles() {
         Random random = new Random(1);
-        for (long bound : new long[] {3, 270_000, 1_000_000, 1L << 40}) {
+        for (long bound : new long[] {3, 60_000, 270_000, 1_000_000, 1L << 40}) {
             OperatorHarness<OverOperator> harness = createHarness(
                     OverPlans.createCall(AggregateFunction.AVG, INTEGER, new Frame(Frame.Unit.ROWS, 9_000), 0));
             long[] values = random.longs(9_000, -bound, 2).toArray();
@@ -120,6 +120,45 @@ class OverOperatorTest {
                     .containsExactly(null, texts.apply(Math.max(0, i - 2)), texts.apply(0));
         }
         assertThat(harness.getOperator().getRetainedBytes()).isLessThan(4 << 20);
+    }
+
+    @Test
+    void evictsKeysThatLeftTheRangeFrames() {
+        int keysPerStep = OverOperator.MIN_EVICTION_KEY_COUNT / 8;
+        List<StartedCall> calls =
+                List.of(OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, 2), 0));
+        OperatorHarness<OverOperator> harness = createHarness(new Random(1), List.of(OverPlans.KEY), calls);
+        List<ByteSlice> parts = new ArrayList<>();
+        for (long time = 0; time < 36; time++) {
+            harness.getOperator().beginStep(STEP);
+            List<Map<String, Object>> rows = new ArrayList<>();
+            // Each key occurs in the step that creates it and two steps later, when its first row is about to expire.
+            for (long creationTime : new long[] {time, time - 2}) {
+                for (int i = 0; i < keysPerStep; i++) {
+                    rows.add(Map.of(
+                            OverPlans.KEY.name(),
+                            creationTime + "/" + i,
+                            PhysicalOperator.TIME.name(),
+                            time,
+                            INTEGER.name(),
+                            1L));
+                }
+            }
+            harness.feedRows(rows);
+            assertThat(harness.finishStep(STEP).stream()
+                            .mapToLong(row -> (Long) row.getLast())
+                            .sum())
+                    .isEqualTo((time < 2 ? 2L : 3L) * keysPerStep);
+            parts.add(writeState(harness.getOperator()::writeDelta));
+            if (time == 25) {
+                harness = createHarness(new Random(2), List.of(OverPlans.KEY), calls);
+                harness.getOperator()
+                        .restoreState(
+                                parts,
+                                (_, keyCount) -> IntStream.range(0, keyCount).toArray());
+            }
+            assertThat(harness.getOperator().getState().runs.keys.size()).isLessThanOrEqualTo(21 * keysPerStep);
+        }
     }
 
     @Test
