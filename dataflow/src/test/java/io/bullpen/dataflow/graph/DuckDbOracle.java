@@ -60,7 +60,7 @@ final class DuckDbOracle implements AutoCloseable {
         statement.execute(SETUP);
         List<List<Object>> events = new ArrayList<>();
         for (EventRow row : scenario.getRows()) {
-            events.add(appendElements(Arrays.asList(row.values()), row.timeNanos(), events.size()));
+            events.add(appendElements(Arrays.asList(row.values()), row.timeNanos(), (long) events.size()));
         }
         loadTable("all_events", appendColumns(workload.stream(), "time_nanos", "seq"), events);
         statement.execute("""
