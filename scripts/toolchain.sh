@@ -94,7 +94,11 @@ list_java_options() {
                 "-XX:ErgoHeapSizeLimit=$(($(getconf _NPROCESSORS_ONLN) + 2))g"
             [[ ! -d /sys/kernel/mm/transparent_hugepage ]] || echo -XX:+UseTransparentHugePages
             ;;
-        coordinator | broker) echo -XX:+ExitOnOutOfMemoryError ;;
+        broker)
+            echo -XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch \
+                -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=3g
+            ;;
+        coordinator) echo -XX:+ExitOnOutOfMemoryError ;;
     esac
 }
 

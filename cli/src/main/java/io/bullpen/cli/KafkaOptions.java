@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -58,15 +57,15 @@ public final class KafkaOptions {
 
     /** Returns a log service that can read every table, including those on other Kafka clusters. */
     public LogService connectRoutingLog() throws IOException, InterruptedException {
-        return connectLog(Map.of()).withRemoteTopics();
+        return connectLog().withRemoteTopics();
     }
 
-    /** Returns a log service whose brokers have answered. The user's properties override {@code defaultProperties}. */
-    public KafkaLogService connectLog(Map<String, String> defaultProperties) throws IOException, InterruptedException {
+    /** Returns a log service whose brokers have answered. */
+    public KafkaLogService connectLog() throws IOException, InterruptedException {
         String servers = bootstrapServers != null
                 ? bootstrapServers
                 : directory.openCluster().readTopology().resolveKafka();
-        KafkaLogService log = createLog(servers, readProperties(defaultProperties));
+        KafkaLogService log = createLog(servers, readProperties());
         try {
             var _ = log.describeTopic(getNamespace().getCatalogPartition().topic())
                     .get(connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -95,10 +94,8 @@ public final class KafkaOptions {
                 failure);
     }
 
-    private Map<String, String> readProperties(Map<String, String> defaults) throws IOException {
-        Map<String, String> merged = new TreeMap<>(defaults);
-        merged.putAll(PropertiesFile.readProperties(resolveAccess().kafkaConfig()));
-        return merged;
+    private Map<String, String> readProperties() throws IOException {
+        return PropertiesFile.readProperties(resolveAccess().kafkaConfig());
     }
 
     private ClusterAccess resolveAccess() throws IOException {

@@ -86,7 +86,7 @@ public final class KafkaLogService implements LogService {
 
     /**
      * Connects on first use. {@code clientProperties} holds Kafka's standard security settings, and {@code
-     * compression.type}: {@code none}, the default, or {@code lz4}.
+     * compression.type}: {@code lz4}, the default, or {@code none}.
      */
     public KafkaLogService(String bootstrapServers, Map<String, String> clientProperties) {
         this(bootstrapServers, clientProperties, RetryPolicy.DEFAULT);
@@ -95,7 +95,7 @@ public final class KafkaLogService implements LogService {
     KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, RetryPolicy retryPolicy) {
         this.bootstrapServers = bootstrapServers;
         this.retryPolicy = retryPolicy;
-        compression = parseCompression(clientProperties.getOrDefault(ProducerConfig.COMPRESSION_TYPE_CONFIG, "none"));
+        compression = parseCompression(clientProperties.getOrDefault(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4"));
         Map<String, Object> properties = new HashMap<>(clientProperties);
         properties.remove(ProducerConfig.COMPRESSION_TYPE_CONFIG);
         properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);

@@ -24,6 +24,7 @@ import io.bullpen.environment.log.RecordChunk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -138,7 +139,12 @@ class KafkaLogServiceTest {
         LogWriter writer = log.openWriter("large").join();
         writer.commit(List.of(encodeValues(partition, values))).join();
         assertThat(cluster.readValues(partition)).isEqualTo(values);
-        assertFails(commitValue(writer, partition, "x".repeat(9 << 20)), Reason.REFUSED, "large-0");
+        byte[] incompressible = new byte[7 << 20];
+        new Random(1).nextBytes(incompressible);
+        assertFails(
+                commitValue(writer, partition, Base64.getEncoder().encodeToString(incompressible)),
+                Reason.REFUSED,
+                "large-0");
         assertFails(commitValue(writer, partition, "next"), Reason.UNAVAILABLE, "closed");
     }
 

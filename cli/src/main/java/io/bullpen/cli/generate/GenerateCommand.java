@@ -50,7 +50,7 @@ public final class GenerateCommand implements Callable<Integer> {
                 new Parallelism(instanceIndex, instanceCount, threadCount),
                 BullpenCommand.getWorkloadDirectory(),
                 List.of());
-        try (KafkaLogService log = kafka.connectLog(Map.of("compression.type", "lz4"))) {
+        try (KafkaLogService log = kafka.connectLog()) {
             Generator.createTopic(log, options.destination(), Map.of());
             try (Generator generator = Generator.start(options, log::openAppender)) {
                 generator.getCompletion().join();

@@ -25,12 +25,12 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         if (node.role() == Role.BROKER) {
             options.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
         }
-        if (node.role() == Role.WORKER) {
-            // State is in large primitive arrays, so even a full collection is short, and none runs concurrently.
+        if (node.role() != Role.COORDINATOR) {
+            // State and requests are large primitive arrays, so even a full collection is short.
             options.add("-XX:+UseParallelGC");
         }
-        if (node.role() == Role.WORKER && topology.pinWorkers()) {
-            // A worker with cores of its own gets its memory at the start too, so that no step waits for page faults.
+        if (node.role() != Role.COORDINATOR && topology.pinWorkers()) {
+            // A node with cores of its own gets its memory at the start too, so that no step waits for page faults.
             options.addAll(List.of("-Xms" + chooseHeapSize(), "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
         }
         String extra = System.getenv().getOrDefault("BULLPEN_" + node.role() + "_JAVA_OPTIONS", "");
@@ -84,7 +84,7 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         long memoryMebibytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         if (node.role() != Role.WORKER) {
-            return Math.clamp(memoryMebibytes / 16, MIN_HEAP_MEBIBYTES, 1024) + "m";
+            return Math.clamp(memoryMebibytes / 32, MIN_HEAP_MEBIBYTES, 3072) + "m";
         }
         long maximumMebibytes = 1024L * (2 + topology.resolveThreadCount());
         long heapMebibytes =

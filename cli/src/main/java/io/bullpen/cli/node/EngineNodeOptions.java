@@ -10,7 +10,6 @@ import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -59,7 +58,7 @@ final class EngineNodeOptions {
     }
 
     void checkKafkaAccess() throws IOException, InterruptedException {
-        try (KafkaLogService log = kafka.connectLog(Map.of())) {
+        try (KafkaLogService log = kafka.connectLog()) {
             KafkaAccessCheck.checkAccess(log, kafka.getNamespace());
         }
     }
