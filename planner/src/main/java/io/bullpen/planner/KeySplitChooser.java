@@ -63,11 +63,20 @@ public record KeySplitChooser(int taskCount, int sampledRowCount) {
             return Optional.empty();
         }
         if (current != null
+                && !hasVanishedKey(current, candidate)
                 && predictLoad(current.keys(), candidate.keys())
                         < MIN_GAIN_TO_REPLACE * predictLoad(candidate.keys(), candidate.keys())) {
             return Optional.of(current);
         }
         return Optional.of(candidate);
+    }
+
+    /** A split that was chosen while the hot key changed reserves tasks for the former one, and they would stay idle. */
+    private boolean hasVanishedKey(KeySplit current, KeySplit candidate) {
+        return current.keys().stream()
+                .filter(key -> removeNoise(key.share(), getMinShare()) < key.share())
+                .anyMatch(
+                        key -> candidate.keys().stream().noneMatch(other -> Objects.equals(other.text(), key.text())));
     }
 
     /**
