@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.task.Parcel;
 import io.bullpen.dataflow.task.TaskId;
 import io.bullpen.dataflow.task.TaskMessage;
 import io.bullpen.simulation.Fuzzer;
@@ -18,9 +19,16 @@ class NodeCodecFuzzTest {
         TaskId task = new TaskId(1, 2, 3);
         ByteSlice rows = ByteSlice.ofUtf8("rows");
         Stream<NodeMessage> messages = Stream.of(
-                new NodeMessage.TaskEnvelope(task, 4, new TaskMessage.StageInput(5, 6, rows)),
                 new NodeMessage.TaskEnvelope(
-                        task, 4, new TaskMessage.SinkInput(5, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))),
+                        task,
+                        4,
+                        new TaskMessage.Bundle(
+                                5,
+                                6,
+                                false,
+                                List.of(
+                                        new Parcel(4, 3, rows, List.of()),
+                                        new Parcel(4, 2, rows, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))))),
                 new NodeMessage.HoldRequest(task, 9, true, "coordinator:1"),
                 new NodeMessage.Heartbeat(
                         new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),

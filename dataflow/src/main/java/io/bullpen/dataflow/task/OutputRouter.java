@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
 import java.util.ArrayList;
@@ -11,20 +12,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Collects the encoded rows of each step by writer, and drops those that an earlier generation committed. */
+/** Addresses the output of a stage, and drops the encoded rows that an earlier generation committed. */
 final class OutputRouter {
     private final TaskContext context;
     private final OutputPositions committed;
-    private final Map<Long, Map<Integer, List<TaskGraph.OutputChunk>>> chunksByStep = new HashMap<>();
 
     OutputRouter(TaskContext context) {
         this.context = context;
         committed = new OutputPositions(context.generation().recovery().outputs());
     }
 
-    void addChunks(long step, Position end, List<TaskGraph.OutputChunk> chunks, Catalog catalog) {
-        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter =
-                chunksByStep.computeIfAbsent(step, _ -> new HashMap<>());
+    /** Returns one parcel for each task that receives a part of {@code output}, of the step up to {@code end}. */
+    List<Parcel> buildParcels(TaskGraph.StageOutput output, Position end, Catalog catalog) {
+        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = groupByWriter(output.chunks(), end, catalog);
+        List<Parcel> parcels = new ArrayList<>();
+        for (int receiver = 0; receiver < context.getTaskCount(); receiver++) {
+            ByteSlice rows = output.messages().get(receiver);
+            List<TaskGraph.OutputChunk> chunks = chunksByWriter.getOrDefault(receiver, List.of());
+            if (rows.length() > 0 || !chunks.isEmpty()) {
+                parcels.add(new Parcel(context.id().index(), receiver, rows, chunks));
+            }
+        }
+        return parcels;
+    }
+
+    private Map<Integer, List<TaskGraph.OutputChunk>> groupByWriter(
+            List<TaskGraph.OutputChunk> chunks, Position end, Catalog catalog) {
+        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
         for (TaskGraph.OutputChunk chunk : chunks) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             // No step spans a committed position or an output start, so a step is written whole or not at all.
@@ -34,10 +48,6 @@ final class OutputRouter {
                 chunksByWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(chunk);
             }
         }
-    }
-
-    /** Returns the chunks of all stages of {@code step}, by writer. */
-    Map<Integer, List<TaskGraph.OutputChunk>> takeChunks(long step) {
-        return Objects.requireNonNull(chunksByStep.remove(step));
+        return chunksByWriter;
     }
 }

@@ -3,76 +3,84 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** What a task has received and produced for one unfinished step. Inputs may arrive before the announcement. */
+/** What a task has received and produced for one announced, unfinished step. */
 final class PendingStep {
-    private final Map<Integer, SortedMap<Integer, ByteSlice>> inputsByStage = new HashMap<>();
-    private final SortedMap<Integer, List<TaskGraph.OutputChunk>> chunksBySender = new TreeMap<>();
-    private final Map<Integer, Integer> expectedCountsByStage = new HashMap<>();
+    private final TaskMessage.StepStart announcement;
+    private final Step interval;
+    private final List<Parcel> receivedOutput = new ArrayList<>();
     private final ByteWriter state = new ByteWriter(0);
     private List<SourcePoint> replayPoints = List.of();
+
+    /** The input of the next stage by sender, or null until it has arrived. Stage 0 needs none. */
+    private @Nullable List<ByteSlice> stageInputs = List.of();
+
     private int nextStage;
     private long receivedBytes;
     private long sentBytes;
 
-    void addInput(int sender, TaskMessage.StageInput input) {
-        getStageInputs(input.stage()).put(sender, input.rows());
-        receivedBytes += input.rows().length();
+    PendingStep(TaskMessage.StepStart announcement, Position start) {
+        this.announcement = announcement;
+        interval = new Step(start, announcement.end(), announcement.checkpoint() || announcement.planChange());
     }
 
-    void addChunks(int sender, List<TaskGraph.OutputChunk> chunks) {
-        chunksBySender.put(sender, chunks);
-        receivedBytes += countBytes(chunks);
+    TaskMessage.StepStart getAnnouncement() {
+        return announcement;
     }
 
-    static long countBytes(List<TaskGraph.OutputChunk> chunks) {
-        return chunks.stream().mapToLong(chunk -> chunk.records().length()).sum();
+    Step getInterval() {
+        return interval;
     }
 
+    /** Takes what the last stage that ran has produced for this task, in all tasks. */
+    void addParcels(List<Parcel> parcels, int taskCount) {
+        stageInputs = new ArrayList<>(Collections.nCopies(taskCount, ByteSlice.EMPTY));
+        for (Parcel parcel : parcels) {
+            stageInputs.set(parcel.sender(), parcel.rows());
+            if (!parcel.chunks().isEmpty()) {
+                receivedOutput.add(new Parcel(parcel.sender(), parcel.receiver(), ByteSlice.EMPTY, parcel.chunks()));
+            }
+        }
+        receivedBytes += Parcel.countBytes(parcels);
+    }
+
+    /** Returns the index of the stage that runs next. The sink counts as the last stage. */
     int getNextStage() {
         return nextStage;
     }
 
-    void expectInputs(int stage, int count) {
-        expectedCountsByStage.put(stage, count);
+    boolean hasAllInputs() {
+        return stageInputs != null;
     }
 
-    /** Returns true if the next stage can run. The stage with index {@code sinkStage} is the sink. */
-    boolean hasAllInputs(int sinkStage) {
-        int receivedCount = nextStage == sinkStage
-                ? chunksBySender.size()
-                : getStageInputs(nextStage).size();
-        return nextStage == 0 || receivedCount == expectedCountsByStage.getOrDefault(nextStage, -1);
-    }
-
-    private Map<Integer, ByteSlice> getStageInputs(int stage) {
-        return inputsByStage.computeIfAbsent(stage, _ -> new TreeMap<>());
-    }
-
-    /** Removes the inputs of the next stage, and returns them by sender. */
-    List<ByteSlice> takeStageInputs(int taskCount) {
-        List<ByteSlice> inputs = new ArrayList<>(Collections.nCopies(taskCount, ByteSlice.EMPTY));
-        Objects.requireNonNull(inputsByStage.remove(nextStage)).forEach(inputs::set);
-        return inputs;
+    List<ByteSlice> getStageInputs() {
+        return Objects.requireNonNull(stageInputs);
     }
 
     /** Returns the encoded rows in the order of their senders. */
     List<TaskGraph.OutputChunk> listChunks() {
-        return chunksBySender.values().stream().flatMap(List::stream).toList();
+        return receivedOutput.stream()
+                .sorted(Comparator.comparingInt(Parcel::sender))
+                .flatMap(parcel -> parcel.chunks().stream())
+                .toList();
     }
 
-    void finishStage(ByteSlice stageState, long stageBytes) {
+    void addState(ByteSlice stageState) {
         state.writeBytes(stageState.array(), stageState.offset(), stageState.length());
+    }
+
+    void finishStage(long stageBytes) {
         sentBytes += stageBytes;
+        stageInputs = null;
         nextStage++;
     }
 

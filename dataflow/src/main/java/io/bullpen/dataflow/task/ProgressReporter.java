@@ -1,7 +1,9 @@
 package io.bullpen.dataflow.task;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,42 +12,51 @@ final class ProgressReporter {
     private final TaskContext context;
     private final Consumer<TaskMessage.Progress> receiver;
     private final Map<Integer, TaskMessage.Progress> progressByTask = new HashMap<>();
+    private final Set<Integer> scheduledDelays = new HashSet<>();
+
+    /** An inner task of the tree collects watermarks for this long, or the root would get one message per fetch. */
+    private final int watermarkDelayMillis;
+
     private TaskMessage.@Nullable Progress reported;
-    private boolean reportScheduled;
 
     ProgressReporter(TaskContext context, Consumer<TaskMessage.Progress> receiver) {
         this.context = context;
         this.receiver = receiver;
+        boolean inner = context.id().index() != TaskContext.SEQUENCER_TASK
+                && !context.children().isEmpty();
+        watermarkDelayMillis = inner ? context.getStepIntervalMillis() / 4 : 0;
     }
 
     /** Takes the progress of this task, or of the subtree of one of its children. */
     void onProgress(int task, TaskMessage.Progress progress) {
-        if (!progress.equals(progressByTask.put(task, progress))) {
-            scheduleReport();
+        TaskMessage.Progress previous = progressByTask.put(task, progress);
+        if (!progress.equals(previous)) {
+            scheduleReport(previous != null && progress.differsOnlyInWatermark(previous) ? watermarkDelayMillis : 0);
         }
     }
 
     void repeatReport() {
         reported = null;
-        scheduleReport();
+        scheduleReport(0);
     }
 
-    /** One report covers all messages that are already queued. */
-    private void scheduleReport() {
-        if (reportScheduled
-                || progressByTask.size() <= context.tree().children().size()) {
-            return;
+    /** One report covers all messages that are queued until it is due. */
+    private void scheduleReport(int delayMillis) {
+        if (progressByTask.size() > context.children().size() && scheduledDelays.add(delayMillis)) {
+            context.scope().schedule(delayMillis, () -> {
+                scheduledDelays.remove(delayMillis);
+                sendReport();
+            });
         }
-        reportScheduled = true;
-        context.scope().execute(() -> {
-            reportScheduled = false;
-            TaskMessage.Progress combined = progressByTask.values().stream()
-                    .reduce(TaskMessage.Progress::combine)
-                    .orElseThrow();
-            if (!combined.equals(reported)) {
-                reported = combined;
-                receiver.accept(combined);
-            }
-        });
+    }
+
+    private void sendReport() {
+        TaskMessage.Progress combined = progressByTask.values().stream()
+                .reduce(TaskMessage.Progress::combine)
+                .orElseThrow();
+        if (!combined.equals(reported)) {
+            reported = combined;
+            receiver.accept(combined);
+        }
     }
 }

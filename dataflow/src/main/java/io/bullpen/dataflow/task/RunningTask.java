@@ -29,12 +29,13 @@ final class RunningTask {
         reader = new SourceReader(context, catalog.getStream(context.dataflow().table()), sink, this::onProgress);
         runner = new StepRunner(context, catalog, reader, sink, store, this::onProgress);
         checkpoints = new CheckpointCollector(context, store);
-        sequencer = context.tree().isRoot() ? new Sequencer(context, checkpoints) : null;
+        sequencer = context.id().index() == TaskContext.SEQUENCER_TASK ? new Sequencer(context, checkpoints) : null;
         reporter = new ProgressReporter(
                 context,
                 sequencer != null
                         ? sequencer::onProgress
-                        : progress -> context.sendMessage(context.tree().parent(), progress));
+                        : progress -> context.sendMessage(
+                                context.grid().getParent(context.id().index()), progress));
         rowBudget = RowBudget.getInitialRows(context.getSettings());
     }
 
@@ -61,14 +62,8 @@ final class RunningTask {
         switch (message) {
             case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
             case TaskMessage.Progress progress -> reporter.onProgress(sender, progress);
-            case TaskMessage.SentCounts counts -> runner.onSentCounts(counts);
-            case TaskMessage.ExpectedCounts counts -> {
-                context.sendToChildren(counts);
-                runner.onExpectedCounts(counts);
-            }
             case TaskMessage.CheckpointPart part -> checkpoints.onPart(sender, part);
-            case TaskMessage.StageInput input -> runner.onStageInput(sender, input);
-            case TaskMessage.SinkInput input -> runner.onSinkInput(sender, input);
+            case TaskMessage.Bundle bundle -> runner.onBundle(bundle);
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
             case TaskMessage.StepStart start -> {

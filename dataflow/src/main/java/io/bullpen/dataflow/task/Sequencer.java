@@ -23,9 +23,6 @@ final class Sequencer {
     /** A stage cannot be preempted, so a catch-up dataflow takes shorter steps than the primary that it delays. */
     private static final int CATCH_UP_BUDGET_DIVISOR = 4;
 
-    /** A step costs a task up to one message per task and stage, so this keeps its message rate constant. */
-    private static final int STEP_MILLIS_PER_TASK = 1;
-
     private final TaskContext context;
     private final int intervalMillis;
     private final CheckpointCollector checkpoints;
@@ -54,8 +51,7 @@ final class Sequencer {
     Sequencer(TaskContext context, CheckpointCollector checkpoints) {
         this.context = context;
         this.checkpoints = checkpoints;
-        intervalMillis =
-                Math.max(context.getSettings().stepIntervalMillis(), context.getTaskCount() * STEP_MILLIS_PER_TASK);
+        intervalMillis = context.getStepIntervalMillis();
         rowBudget = new RowBudget(context.getSettings());
         lastEnd = context.getCheckpoint().position();
         nextStepMillis = context.scope().getElapsedMillis();

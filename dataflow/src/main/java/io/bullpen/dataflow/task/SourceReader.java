@@ -192,8 +192,7 @@ final class SourceReader {
         sink.flush();
         progressListener.run();
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
-        long nextFetchMillis =
-                behind ? startMillis : startMillis + context.getSettings().stepIntervalMillis() / 4;
+        long nextFetchMillis = behind ? startMillis : startMillis + context.getStepIntervalMillis() / 4;
         context.scope()
                 .schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), this::resumeFetching);
     }

@@ -6,12 +6,11 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.runtime.Step;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -30,18 +29,14 @@ final class StepRunner {
     private final Runnable progressListener;
     private final OutputRouter outputRouter;
     private final GraphSwitcher graphs;
-    private final InputCounter inputCounter;
-    private final Deque<AnnouncedStep> announcedSteps = new ArrayDeque<>();
-    private final Map<Long, PendingStep> pendingSteps = new HashMap<>();
-
+    private final Shuffle shuffle;
+    private final SequencedMap<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
     private Catalog catalog;
 
     private Position announcedEnd;
     private long finishedStep;
     private long finishedStepBytes;
     private boolean runScheduled;
-
-    private record AnnouncedStep(TaskMessage.StepStart announcement, Step interval, PendingStep pending) {}
 
     StepRunner(
             TaskContext context,
@@ -60,7 +55,7 @@ final class StepRunner {
         graphs = new GraphSwitcher(context, store, this::scheduleRun);
 
         announcedEnd = context.getCheckpoint().position();
-        inputCounter = new InputCounter(context);
+        shuffle = new Shuffle(context, this::onStageInput);
     }
 
     void restoreState(List<List<ByteSlice>> filesByTask) {
@@ -73,32 +68,14 @@ final class StepRunner {
     }
 
     void onStepStart(TaskMessage.StepStart start) {
-        Step interval = new Step(announcedEnd, start.end(), start.checkpoint() || start.planChange());
-        announcedSteps.addLast(new AnnouncedStep(start, interval, getPendingStep(start.step())));
+        pendingSteps.put(start.step(), new PendingStep(start, announcedEnd));
         announcedEnd = start.end();
         context.metrics().merge(TaskMetric.MAX_PENDING_STEPS, (long) pendingSteps.size(), Math::max);
         scheduleRun();
     }
 
-    void onStageInput(int sender, TaskMessage.StageInput input) {
-        getPendingStep(input.step()).addInput(sender, input);
-        scheduleRun();
-    }
-
-    void onSinkInput(int sender, TaskMessage.SinkInput input) {
-        getPendingStep(input.step()).addChunks(sender, input.chunks());
-        scheduleRun();
-    }
-
-    void onSentCounts(TaskMessage.SentCounts counts) {
-        inputCounter.addCounts(counts);
-    }
-
-    void onExpectedCounts(TaskMessage.ExpectedCounts counts) {
-        getPendingStep(counts.step())
-                .expectInputs(
-                        counts.stage(), counts.countsByReceiver()[context.id().index()]);
-        scheduleRun();
+    void onBundle(TaskMessage.Bundle bundle) {
+        shuffle.onBundle(bundle);
     }
 
     long getFinishedStep() {
@@ -124,8 +101,10 @@ final class StepRunner {
                 .orElse(QueryDiagnostics.EMPTY);
     }
 
-    private PendingStep getPendingStep(long step) {
-        return pendingSteps.computeIfAbsent(step, _ -> new PendingStep());
+    /** The input includes this task's own part, so its step is pending, and has just run the preceding stage. */
+    private void onStageInput(TaskMessage.Bundle input) {
+        Objects.requireNonNull(pendingSteps.get(input.step())).addParcels(input.parcels(), context.getTaskCount());
+        scheduleRun();
     }
 
     private void scheduleRun() {
@@ -145,23 +124,22 @@ final class StepRunner {
 
     private boolean tryRunStage() {
         int predecessorStage = Integer.MAX_VALUE;
-        for (AnnouncedStep step : announcedSteps) {
-            if (step.announcement().catalogVersion() > catalog.version() || !tryPrepareGraph(step)) {
+        for (PendingStep step : pendingSteps.values()) {
+            if (step.getAnnouncement().catalogVersion() > catalog.version() || !tryPrepareGraph(step)) {
                 return false;
             }
-            int stage = step.pending().getNextStage();
-            if (stage < predecessorStage
-                    && step.pending().hasAllInputs(getGraph().getStageCount())) {
+            int stage = step.getNextStage();
+            if (stage < predecessorStage && step.hasAllInputs()) {
                 long startMillis = context.scope().getEpochMillis();
                 if (stage < getGraph().getStageCount()) {
                     runStage(step);
                 } else {
-                    finishStep(announcedSteps.removeFirst());
+                    finishStep(step);
                 }
                 logStage(step, stage, startMillis);
                 return true;
             }
-            if (step.announcement().planChange()) {
+            if (step.getAnnouncement().planChange()) {
                 return false;
             }
             predecessorStage = stage;
@@ -169,66 +147,43 @@ final class StepRunner {
         return false;
     }
 
-    private void logStage(AnnouncedStep step, int stage, long startMillis) {
+    private void logStage(PendingStep step, int stage, long startMillis) {
         LOGGER.debug(
                 "task={} step={} step_end={} stage={} start={} end={}",
                 context.id().index(),
-                step.announcement().step(),
-                TimeUnit.NANOSECONDS.toMillis(step.interval().end().timeNanos()),
+                step.getAnnouncement().step(),
+                TimeUnit.NANOSECONDS.toMillis(step.getInterval().end().timeNanos()),
                 stage,
                 startMillis,
                 context.scope().getEpochMillis());
     }
 
-    private boolean tryPrepareGraph(AnnouncedStep step) {
-        Position start = step.interval().start();
-        if (graphs.isCurrent() || start.equals(step.interval().end())) {
+    private boolean tryPrepareGraph(PendingStep step) {
+        Position start = step.getInterval().start();
+        if (graphs.isCurrent() || start.equals(step.getInterval().end())) {
             return true;
         }
-        return step.announcement().step() == finishedStep + 1 && graphs.trySwitchGraph(catalog, start);
+        return step.getAnnouncement().step() == finishedStep + 1 && graphs.trySwitchGraph(catalog, start);
     }
 
-    private void runStage(AnnouncedStep step) {
+    private void runStage(PendingStep step) {
         TaskGraph currentGraph = getGraph();
-        PendingStep pending = step.pending();
-        int stage = pending.getNextStage();
-        long number = step.announcement().step();
+        int stage = step.getNextStage();
         TaskGraph.StageOutput output;
         if (stage == 0) {
             output = currentGraph.runSourceStage(
-                    step.interval(), reader.getBuffer().releaseRows(step.interval()));
-            pending.setReplayPoints(reader.advanceReplayPoints(step.interval().end()));
+                    step.getInterval(), reader.getBuffer().releaseRows(step.getInterval()));
+            step.setReplayPoints(reader.advanceReplayPoints(step.getInterval().end()));
         } else {
-            output = currentGraph.runStage(stage, step.interval(), pending.takeStageInputs(context.getTaskCount()));
+            output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());
         }
         context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
-        long byteCount = PendingStep.countBytes(output.chunks());
-        outputRouter.addChunks(number, step.interval().end(), output.chunks(), catalog);
-        int[] sentCounts = new int[context.getTaskCount()];
-        for (int receiver = 0; receiver < output.messages().size(); receiver++) {
-            ByteSlice rows = output.messages().get(receiver);
-            sendRows(receiver, new TaskMessage.StageInput(number, stage + 1, rows), rows.length(), sentCounts);
-            byteCount += rows.length();
-        }
-        if (stage + 1 == currentGraph.getStageCount()) {
-            outputRouter
-                    .takeChunks(number)
-                    .forEach((writer, chunks) -> sendRows(
-                            writer,
-                            new TaskMessage.SinkInput(number, chunks),
-                            PendingStep.countBytes(chunks),
-                            sentCounts));
-        }
-        inputCounter.addCounts(new TaskMessage.SentCounts(number, stage + 1, sentCounts));
-        pending.finishStage(step.announcement().checkpoint() ? writeState(stage) : ByteSlice.EMPTY, byteCount);
-    }
-
-    private void sendRows(int receiver, TaskMessage message, long byteCount, int[] sentCounts) {
-        if (byteCount > 0) {
-            context.sendMessage(receiver, message);
-            context.addToMetric(
-                    TaskMetric.EXCHANGE_BYTES, receiver == context.id().index() ? 0 : byteCount);
-            sentCounts[receiver]++;
+        List<Parcel> parcels =
+                outputRouter.buildParcels(output, step.getInterval().end(), catalog);
+        step.finishStage(Parcel.countBytes(parcels));
+        shuffle.sendParcels(step.getAnnouncement().step(), stage, parcels);
+        if (step.getAnnouncement().checkpoint()) {
+            step.addState(writeState(stage));
         }
     }
 
@@ -240,26 +195,26 @@ final class StepRunner {
         return state;
     }
 
-    private void finishStep(AnnouncedStep step) {
-        PendingStep pending = step.pending();
-        finishedStep = step.announcement().step();
-        finishedStepBytes = pending.getByteCount();
+    private void finishStep(PendingStep step) {
+        finishedStep = step.getAnnouncement().step();
+        finishedStepBytes = step.getByteCount();
         pendingSteps.remove(finishedStep);
         context.addToMetric(TaskMetric.STEPS, 1);
-        CompletableFuture<Void> outputCommitted = sink.addStep(step.interval().end(), pending.listChunks());
-        if (step.announcement().checkpoint()) {
+        CompletableFuture<Void> outputCommitted =
+                sink.addStep(step.getInterval().end(), step.listChunks());
+        if (step.getAnnouncement().checkpoint()) {
             sink.requireReadPositions();
             // Recovery produces no row below a checkpoint again, so the part must wait for the output as well.
-            List<SourcePoint> replayPoints = pending.getReplayPoints();
+            List<SourcePoint> replayPoints = step.getReplayPoints();
             context.scope()
                     .whenDone(
-                            store.writeFile(finishedStep, pending.getState())
+                            store.writeFile(finishedStep, step.getState())
                                     .thenCombine(outputCommitted, (files, _) -> files),
                             files -> context.sendMessage(
                                     TaskContext.SEQUENCER_TASK, new TaskMessage.CheckpointPart(replayPoints, files)));
         }
         sink.flush();
-        if (step.announcement().planChange()) {
+        if (step.getAnnouncement().planChange()) {
             graphs.markOutdated();
         }
         progressListener.run();

@@ -37,9 +37,17 @@ public final class Task {
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
         scope = new Scope(thread, failure -> host.reportFailure(id, failure));
         Generation generation = Objects.requireNonNull(dataflow.generation());
-        TaskTree tree = TaskTree.forTask(
-                id.index(), generation.tasks().size(), host.getSettings().treeFanOut());
-        context = new TaskContext(id, dataflow, generation, tree, host, scope, new EnumMap<>(TaskMetric.class));
+        TaskGrid grid =
+                TaskGrid.of(generation.tasks().size(), host.getSettings().maxSingleRowTasks());
+        context = new TaskContext(
+                id,
+                dataflow,
+                generation,
+                grid,
+                grid.listChildren(id.index()),
+                host,
+                scope,
+                new EnumMap<>(TaskMetric.class));
     }
 
     /**

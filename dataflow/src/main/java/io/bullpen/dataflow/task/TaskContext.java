@@ -4,6 +4,7 @@ import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.environment.Scope;
+import java.util.List;
 import java.util.Map;
 
 /** What the parts of one task share. */
@@ -11,11 +12,20 @@ record TaskContext(
         TaskId id,
         DataflowEntry dataflow,
         Generation generation,
-        TaskTree tree,
+        TaskGrid grid,
+        List<Integer> children,
         TaskHost host,
         Scope scope,
         Map<TaskMetric, Long> metrics) {
     static final int SEQUENCER_TASK = 0;
+
+    private static final int STEP_MILLIS_PER_GRID_SIDE = 14;
+
+    /** Returns the least time between steps. It grows with a task's neighbors, which bounds its message rate. */
+    int getStepIntervalMillis() {
+        return Math.max(
+                getSettings().stepIntervalMillis(), STEP_MILLIS_PER_GRID_SIDE * (int) Math.sqrt(getTaskCount()));
+    }
 
     int getTaskCount() {
         return generation.tasks().size();
@@ -43,7 +53,7 @@ record TaskContext(
     }
 
     void sendToChildren(TaskMessage message) {
-        tree.children().forEach(child -> sendMessage(child, message));
+        children.forEach(child -> sendMessage(child, message));
     }
 
     void addToMetric(TaskMetric metric, long amount) {

@@ -2,9 +2,7 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.TaskGraph;
 import java.util.List;
 
 /** A message between two tasks of one generation. Steps are numbered from 1. */
@@ -23,6 +21,11 @@ public sealed interface TaskMessage {
      */
     record Progress(long announcedStep, Position limit, boolean backlogged, long creditedStep, long stepBytes)
             implements TaskMessage {
+        /** Returns true if no more than a watermark has changed since {@code previous}. */
+        boolean differsOnlyInWatermark(Progress previous) {
+            return !backlogged && announcedStep == previous.announcedStep && creditedStep == previous.creditedStep;
+        }
+
         Progress combine(Progress other) {
             Progress limiting = limit.isAbove(other.limit) ? other : this;
             return new Progress(
@@ -44,17 +47,12 @@ public sealed interface TaskMessage {
             long step, Position end, long catalogVersion, boolean checkpoint, boolean planChange, int nextRowBudget)
             implements TaskMessage {}
 
-    /** Carries one task's input for a stage. */
-    record StageInput(long step, int stage, ByteSlice rows) implements TaskMessage {}
-
-    /** Carries one task's encoded rows for the outputs that the receiver writes. */
-    record SinkInput(long step, List<TaskGraph.OutputChunk> chunks) implements TaskMessage {}
-
-    /** Reports how many inputs of a stage a subtree has sent to each task. The sink counts as the last stage. */
-    record SentCounts(long step, int stage, int[] countsByReceiver) implements TaskMessage {}
-
-    /** Announces the sum of the {@link SentCounts} of all tasks. */
-    record ExpectedCounts(long step, int stage, int[] countsByReceiver) implements TaskMessage {}
+    /**
+     * Carries output of {@code stage} over one hop of the {@link Shuffle}.
+     *
+     * @param relayed true on the second hop, on which every parcel is for the bundle's receiver
+     */
+    record Bundle(long step, int stage, boolean relayed, List<Parcel> parcels) implements TaskMessage {}
 
     /** Reports that a task's state is durable, and its output committed, up to the open checkpoint. */
     record CheckpointPart(List<SourcePoint> replayPoints, List<Checkpoint.StateFile> stateFiles)

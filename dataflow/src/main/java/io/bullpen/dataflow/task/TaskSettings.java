@@ -12,7 +12,7 @@ import java.nio.file.Path;
  * @param maxQueryStateBytes the default of a query's {@code 'max-state'}
  * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
  * @param chainLength the number of checkpoints over which all operators write a full snapshot
- * @param treeFanOut the children of a task in the progress tree; it must be the same on every worker
+ * @param maxSingleRowTasks the most tasks that exchange rows without relays; it must be the same on every worker
  */
 public record TaskSettings(
         int stepIntervalMillis,
@@ -23,7 +23,7 @@ public record TaskSettings(
         long maxQueryStateBytes,
         int maxFetchBytes,
         int chainLength,
-        int treeFanOut,
+        int maxSingleRowTasks,
         Path spillDirectory) {
     /** Returns the defaults for a task that may use {@code heapBytes} in all. */
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
@@ -50,7 +50,7 @@ public record TaskSettings(
                 maxQueryStateBytes,
                 maxFetchBytes,
                 chainLength,
-                treeFanOut,
+                maxSingleRowTasks,
                 spillDirectory);
     }
 }

@@ -1,25 +1,15 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.concurrent.TimeUnit;
-
-import java.util.Arrays;
-import io.bullpen.reference.execution.EventRow;
-import java.util.NavigableMap;
-import java.util.stream.Stream;
-import io.bullpen.plan.table.Table;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.fixtures.RandomQuery;
-import io.bullpen.fixtures.RandomWorkload;
-import io.bullpen.fixtures.WorkloadProfile;
+import io.bullpen.plan.table.Table;
+import io.bullpen.reference.execution.EventRow;
 import java.math.BigDecimal;
 import java.sql.Connection;
-import org.duckdb.DuckDBAppender;
-import org.duckdb.DuckDBConnection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -28,13 +18,15 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
 
 /** Runs the queries of a scenario on DuckDB, over the same rows, reference table versions and lifetimes. */
 final class DuckDbOracle implements AutoCloseable {
@@ -104,7 +96,9 @@ final class DuckDbOracle implements AutoCloseable {
 
     private static List<Column> appendColumns(Table table, String firstName, String secondName) {
         return appendElements(
-                table.columns(), new Column(firstName, SqlType.BIGINT, false), new Column(secondName, SqlType.BIGINT, false));
+                table.columns(),
+                new Column(firstName, SqlType.BIGINT, false),
+                new Column(secondName, SqlType.BIGINT, false));
     }
 
     private static <T> List<T> appendElements(List<T> list, T first, T second) {
@@ -120,8 +114,7 @@ final class DuckDbOracle implements AutoCloseable {
                 : Objects.equals(actual, expected);
     }
 
-    private void loadTable(String name, List<Column> columns, List<List<Object>> rows)
-            throws SQLException {
+    private void loadTable(String name, List<Column> columns, List<List<Object>> rows) throws SQLException {
         statement.execute(columns.stream()
                 .map(column -> column.name() + " "
                         + (column.type().kind() == TypeKind.TIMESTAMP ? "TIMESTAMP" : column.type()))

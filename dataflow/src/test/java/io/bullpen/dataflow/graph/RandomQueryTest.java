@@ -1,23 +1,24 @@
 package io.bullpen.dataflow.graph;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.Hashing;
+import io.bullpen.fixtures.RandomQuery;
+import io.bullpen.fixtures.RandomWorkload;
+import io.bullpen.fixtures.WorkloadProfile;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.sql.SqlText;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.bullpen.data.Hashing;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import io.bullpen.fixtures.RandomQuery;
-import io.bullpen.fixtures.RandomWorkload;
-import io.bullpen.sql.SqlText;
-import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.fixtures.WorkloadProfile;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-import java.sql.SQLException;
 /**
  * Compares the engine, the reference executor and DuckDB on random schemas, rows and queries. Each seed also draws the
  * strategies, split keys, steps, task counts, restores and plan changes. {@code -DfirstSeed=N} and {@code -DseedCount=N}
@@ -68,7 +69,11 @@ class RandomQueryTest {
         Map<String, RandomQuery> queriesByName = new LinkedHashMap<>();
         while (queriesByName.size() < minimumCount) {
             List<RandomQuery> queries = new ArrayList<>(generator.generateSimilarQueries(3));
-            Collections.addAll(queries, generator.generateQuery(), generator.generateQuery(), generator.generateExpressionQuery(3));
+            Collections.addAll(
+                    queries,
+                    generator.generateQuery(),
+                    generator.generateQuery(),
+                    generator.generateExpressionQuery(3));
             queries.forEach(query -> queriesByName.put("query_" + queriesByName.size(), query));
         }
         return queriesByName;

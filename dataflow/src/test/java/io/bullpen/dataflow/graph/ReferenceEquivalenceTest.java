@@ -87,6 +87,7 @@ class ReferenceEquivalenceTest {
     private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {
         Random random = new Random(Hashing.mixWord(seed));
         Workload workload = new TradeWorkloads(random).createWorkload(queryFile, rowCount);
-        new Scenario(seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload, random).checkEngineOutput();
+        new Scenario(seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload, random)
+                .checkEngineOutput();
     }
 }

@@ -1,8 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.Vector;
@@ -25,9 +22,11 @@ import io.bullpen.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -57,9 +56,11 @@ final class Scenario {
                 .toList();
         LongStream.generate(this::drawTime).limit(random.nextInt(6)).forEach(changeTimes::add);
         Stream.concat(Stream.of(Long.MIN_VALUE), changeTimes.stream().filter(_ -> random.nextBoolean()))
-                .forEach(timeNanos -> referenceVersions.put(timeNanos, workload.referenceVersions().get()));
+                .forEach(timeNanos -> referenceVersions.put(
+                        timeNanos, workload.referenceVersions().get()));
         reference = new ReferenceEntry(
-                workload.reference(), referenceVersions.keySet().stream().map(this::createReload).toList());
+                workload.reference(),
+                referenceVersions.keySet().stream().map(this::createReload).toList());
         workload.queriesByName().forEach(this::drawLifetimes);
     }
 

@@ -1,12 +1,9 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.fixtures.RandomWorkload;
-import io.bullpen.fixtures.WorkloadProfile;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.SqlText;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;

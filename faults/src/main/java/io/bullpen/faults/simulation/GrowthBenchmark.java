@@ -15,8 +15,9 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
- * Measures how coordination grows with the number of workers. The feed has few rows and keys, so nearly all traffic is
- * that of steps, checkpoints and heartbeats. Times are virtual: they count round trips and timeouts, and no CPU.
+ * Measures how coordination grows with the number of workers. Messages and links do not depend on the data. The feed
+ * has few rows, so nearly all bytes are those of steps, checkpoints and heartbeats. Times are virtual: they count round
+ * trips and timeouts, and no CPU.
  */
 public final class GrowthBenchmark {
     private static final String COORDINATOR = "coordinator";

@@ -1,0 +1,81 @@
+package io.bullpen.dataflow.task;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One task's part in moving the parcels of a stage to their receivers, in the two hops of the {@link TaskGrid}. In each
+ * hop, a task sends every neighbor exactly one bundle, even an empty one, so counting bundles shows when a hop is
+ * complete.
+ */
+final class Shuffle {
+    private final TaskContext context;
+    private final TaskGrid grid;
+    private final Consumer<TaskMessage.Bundle> receiver;
+    private final List<Integer> relaysByColumn;
+    private final List<Integer> columnTasks;
+    private final int senderCount;
+    private final Map<Hop, List<TaskMessage.Bundle>> arrivedBundles = new HashMap<>();
+
+    private record Hop(long step, int stage, boolean relayed) {}
+
+    /** Passes {@code receiver} one bundle per step and stage, with everything that all tasks have sent to this one. */
+    Shuffle(TaskContext context, Consumer<TaskMessage.Bundle> receiver) {
+        this.context = context;
+        this.receiver = receiver;
+        grid = context.grid();
+        int task = context.id().index();
+        relaysByColumn = IntStream.range(0, grid.columnCount())
+                .mapToObj(column -> grid.findRelay(task, column))
+                .toList();
+        columnTasks = grid.listColumn(grid.getColumn(task));
+        senderCount = grid.countSenders(task);
+    }
+
+    /** Sends the output of {@code stage}. Every task calls this once for each step and stage. */
+    void sendParcels(long step, int stage, List<Parcel> parcels) {
+        sendHop(new Hop(step, stage, /* relayed= */ false), parcels, relaysByColumn, grid::getColumn);
+    }
+
+    void onBundle(TaskMessage.Bundle bundle) {
+        Hop hop = new Hop(bundle.step(), bundle.stage(), bundle.relayed());
+        List<TaskMessage.Bundle> bundles = arrivedBundles.computeIfAbsent(hop, _ -> new ArrayList<>());
+        bundles.add(bundle);
+        if (bundles.size() < (hop.relayed() ? columnTasks.size() : senderCount)) {
+            return;
+        }
+        arrivedBundles.remove(hop);
+        List<Parcel> parcels = new ArrayList<>();
+        bundles.forEach(each -> parcels.addAll(each.parcels()));
+        if (hop.relayed()) {
+            receiver.accept(new TaskMessage.Bundle(hop.step(), hop.stage(), /* relayed= */ true, parcels));
+        } else {
+            sendHop(new Hop(hop.step(), hop.stage(), /* relayed= */ true), parcels, columnTasks, grid::getRow);
+        }
+    }
+
+    /** {@code neighborIndex} maps the receiver of a parcel to the neighbor through which it is reached. */
+    private void sendHop(Hop hop, List<Parcel> parcels, List<Integer> neighbors, IntUnaryOperator neighborIndex) {
+        List<List<Parcel>> parcelsByNeighbor = Stream.<List<Parcel>>generate(ArrayList::new)
+                .limit(neighbors.size())
+                .toList();
+        for (Parcel parcel : parcels) {
+            parcelsByNeighbor.get(neighborIndex.applyAsInt(parcel.receiver())).add(parcel);
+        }
+        for (int index = 0; index < neighbors.size(); index++) {
+            var bundle = new TaskMessage.Bundle(hop.step(), hop.stage(), hop.relayed(), parcelsByNeighbor.get(index));
+            if (neighbors.get(index) == context.id().index()) {
+                onBundle(bundle);
+            } else {
+                context.addToMetric(TaskMetric.EXCHANGE_BYTES, Parcel.countBytes(bundle.parcels()));
+                context.sendMessage(neighbors.get(index), bundle);
+            }
+        }
+    }
+}
