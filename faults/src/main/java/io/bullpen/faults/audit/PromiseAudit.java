@@ -1,5 +1,10 @@
 package io.bullpen.faults.audit;
 
+import io.bullpen.faults.history.CatalogHistory;
+import java.util.Collections;
+
+import java.time.ZoneOffset;
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.catalog.Namespace;
@@ -61,6 +66,44 @@ public final class PromiseAudit {
 
     public String formatStalls() {
         return new StallReport(run, results).formatTable();
+    }
+
+    /** Returns what the run exercised besides its faults and statements. */
+    public String formatCoverage() {
+        CatalogHistory history = run.catalogHistory();
+        return "%d faults, %d plan versions with split keys, %d watermark advances before the feed ended"
+                .formatted(
+                        run.episodes().size() - 1,
+                        history.planVersions().stream()
+                                .filter(version -> !version.choices().keySplits().isEmpty())
+                                .count(),
+                        history.advanceMillis().values().stream()
+                                .filter(timeMillis -> timeMillis < run.endMillis())
+                                .count());
+    }
+
+    /** Returns the faults, the statements that changed results, and the highest latency of each second, by time. */
+    public List<String> listEvents() {
+        List<String> lines = new ArrayList<>();
+        for (Episode episode : run.episodes()) {
+            lines.add(formatEvent(episode.startMillis(), "injected " + episode.kind()));
+            lines.add(formatEvent(episode.repairMillis(), "repaired " + episode.kind()));
+            lines.add(formatEvent(episode.endMillis(), "recovered from " + episode.kind()));
+        }
+        run.statements().stream()
+                .filter(statement -> !statement.sql().startsWith("INSERT"))
+                .forEach(statement -> lines.add(formatEvent(statement.timeMillis(), statement.sql())));
+        for (ResultTimeline.Delay delay : results.listLongestDelays()) {
+            lines.add(formatEvent(
+                    delay.finalityMillis(),
+                    "%6d ms %s %s".formatted(delay.latencyMillis(), delay.healthy() ? "healthy" : "fault", delay.topic())));
+        }
+        Collections.sort(lines);
+        return lines;
+    }
+
+    private static String formatEvent(long timeMillis, String description) {
+        return "%1$tFT%1$tT.%1$tLZ %2$s".formatted(Instant.ofEpochMilli(timeMillis).atOffset(ZoneOffset.UTC), description);
     }
 
     private Finding checkExactlyOnce() {
@@ -140,7 +183,7 @@ public final class PromiseAudit {
                                 latency.getTotalCount()),
                 kept || ignoreLatency
                         ? List.of()
-                        : List.of("the limit is %d ms".formatted(ResultTimeline.LATENCY_LIMIT_MILLIS)));
+                        : List.of("the limit is %d ms; see timeline.txt".formatted(ResultTimeline.LATENCY_LIMIT_MILLIS)));
     }
 
     private Finding checkStatements() {

@@ -1,5 +1,7 @@
 package io.bullpen.faults.audit;
 
+import java.util.Collection;
+
 import io.bullpen.benchmark.ResultTimeReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.faults.history.PartitionHistory;
@@ -27,6 +29,10 @@ public final class ResultTimeline {
     private final Histogram healthyLatencyMillis = new Histogram(3);
     private final NavigableSet<Long> delayedArrivalMillis = new TreeSet<>();
     private final Map<String, String> violationsByTopic = new TreeMap<>();
+    private final Map<Long, Delay> longestDelaysBySecond = new HashMap<>();
+
+    /** A result of {@code topic} arrived {@code latencyMillis} after it became final. */
+    record Delay(String topic, long finalityMillis, long latencyMillis, boolean healthy) {}
 
     ResultTimeline(RunHistory run, SourceSummary source) {
         this.run = run;
@@ -49,6 +55,11 @@ public final class ResultTimeline {
     /** Returns the latencies of the results that no fault could have delayed. */
     Histogram getHealthyLatencyMillis() {
         return healthyLatencyMillis;
+    }
+
+    /** Returns the slowest of the results that became final in each second. */
+    Collection<Delay> listLongestDelays() {
+        return longestDelaysBySecond.values();
     }
 
     /** Returns the time from {@code startMillis} to the interval's last result that exceeded the latency limit. */
@@ -75,20 +86,25 @@ public final class ResultTimeline {
                 } else if (observation.arrivalMillis() < finalityMillis) {
                     reportViolation(topic, record, "arrived before the watermark passed it");
                 } else if (initial && finalityMillis < run.endMillis()) {
-                    recordLatency(finalityMillis, observation.arrivalMillis());
+                    recordLatency(topic, finalityMillis, observation.arrivalMillis());
                 }
             });
         }
     }
 
-    private void recordLatency(long finalityMillis, long arrivalMillis) {
+    private void recordLatency(String topic, long finalityMillis, long arrivalMillis) {
         if (arrivalMillis - finalityMillis > LATENCY_LIMIT_MILLIS) {
             delayedArrivalMillis.add(arrivalMillis);
         }
         Map.Entry<Long, Episode> next = episodesByEnd.ceilingEntry(finalityMillis);
-        if (next == null || next.getValue().startMillis() > arrivalMillis) {
+        boolean healthy = next == null || next.getValue().startMillis() > arrivalMillis;
+        if (healthy) {
             healthyLatencyMillis.recordValue(arrivalMillis - finalityMillis);
         }
+        longestDelaysBySecond.merge(
+                finalityMillis / 1000,
+                new Delay(topic, finalityMillis, arrivalMillis - finalityMillis, healthy),
+                (first, second) -> second.latencyMillis() > first.latencyMillis() ? second : first);
     }
 
     private void reportViolation(String topic, CommittedRecord record, String problem) {

@@ -1,5 +1,12 @@
 package io.bullpen.faults.audit;
 
+import java.util.ArrayDeque;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import io.bullpen.catalog.SourcePoint;
+
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.faults.history.Acknowledgements;
 import io.bullpen.faults.history.PartitionHistory;
@@ -15,10 +22,11 @@ final class SourceSummary {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final Acknowledgements acknowledgements;
+    private final Map<SourcePoint, Long> advanceMillis;
     private final long startMillis;
     private final long endMillis;
 
-    /** At index i, the append time of the record that raised the table watermark to {@code startMillis + i}. */
+    /** At index i, the append time of the record or advance that raised the table watermark to {@code startMillis + i}. */
     private final long[] finalityMillis;
 
     private final List<String> lateRecords = new ArrayList<>();
@@ -28,6 +36,7 @@ final class SourceSummary {
 
     SourceSummary(RunHistory run) {
         acknowledgements = run.acknowledgements();
+        advanceMillis = run.catalogHistory().advanceMillis();
         startMillis = run.startMillis();
         endMillis = run.endMillis();
         finalityMillis = new long[Math.toIntExact(endMillis - startMillis)];
@@ -71,8 +80,12 @@ final class SourceSummary {
         AtomicInteger nextIndex = new AtomicInteger();
         classifier.applyAdvances(0);
         nextIndex.set(findIndex(classifier.getWatermarkNanos()) + 1);
+        Queue<SourcePoint> advances = advanceMillis.keySet().stream()
+                .filter(advance -> advance.partition() == partition)
+                .collect(Collectors.toCollection(ArrayDeque::new));
         history.visitRecords(observation -> {
             CommittedRecord record = observation.record();
+            applyAdvances(advances, record.offset(), nextIndex);
             acknowledgedCount += acknowledgements.containsRecord(partition, record) ? 1 : 0;
             switch (classifier.classifyRecord(record)) {
                 case RecordOutcome.Accepted _ -> acceptedCount++;
@@ -81,14 +94,24 @@ final class SourceSummary {
                             .add(formatRecordId(partition, record.offset()));
                 case RecordOutcome.Heartbeat _ -> {}
             }
-            int endIndex = findIndex(classifier.getWatermarkNanos()) + 1;
-            raiseFinality(nextIndex.getAndSet(endIndex), endIndex, record.timestampMillis());
+            raiseFinality(nextIndex, classifier.getWatermarkNanos(), record.timestampMillis());
         });
-        raiseFinality(nextIndex.get(), finalityMillis.length, endMillis);
+        applyAdvances(advances, Long.MAX_VALUE, nextIndex);
+        raiseFinality(nextIndex, Long.MAX_VALUE, endMillis);
     }
 
-    private void raiseFinality(int fromIndex, int toIndex, long timeMillis) {
-        for (int index = fromIndex; index < Math.min(toIndex, finalityMillis.length); index++) {
+    private void applyAdvances(Queue<SourcePoint> advances, long offset, AtomicInteger nextIndex) {
+        while (!advances.isEmpty() && advances.element().offset() <= offset) {
+            SourcePoint advance = advances.remove();
+            long timeMillis = Objects.requireNonNull(advanceMillis.get(advance));
+            raiseFinality(nextIndex, advance.watermarkNanos(), Math.min(timeMillis, endMillis));
+        }
+    }
+
+    /** Records that one partition, whose watermark was below {@code nextIndex}, reached {@code watermarkNanos}. */
+    private void raiseFinality(AtomicInteger nextIndex, long watermarkNanos, long timeMillis) {
+        int endIndex = Math.min(findIndex(watermarkNanos) + 1, finalityMillis.length);
+        for (int index = nextIndex.getAndAccumulate(endIndex, Math::max); index < endIndex; index++) {
             finalityMillis[index] = Math.max(finalityMillis[index], timeMillis);
         }
     }

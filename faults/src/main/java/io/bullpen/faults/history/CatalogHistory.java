@@ -1,5 +1,13 @@
 package io.bullpen.faults.history;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.catalog.PlanEntry;
+import io.bullpen.catalog.SourcePoint;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
@@ -20,15 +28,25 @@ import java.util.stream.Collectors;
  *
  * @param catalog the latest version, plus the dropped queries that it has removed
  * @param referenceValues every value that was written to a reference table
+ * @param advanceMillis when each watermark advance was written, which is before it took effect
+ * @param planVersions the plan versions of all dataflows
  */
-public record CatalogHistory(Catalog catalog, Set<String> referenceValues) {
+public record CatalogHistory(Catalog catalog, Set<String> referenceValues, Map<SourcePoint, Long> advanceMillis, Set<PlanEntry.Version> planVersions) {
     public static CatalogHistory readHistory(LogService log) {
         SortedMap<Integer, QueryEntry> queries = new TreeMap<>();
         Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
+        Map<Long, Long> millisByVersion = readWriteTimes(log);
+        Map<SourcePoint, Long> advanceMillis = new LinkedHashMap<>();
+        Set<PlanEntry.Version> planVersions = new HashSet<>();
         Catalog latest = CatalogLog.replayCatalog(log, Namespace.DEFAULT, version -> {
                     endWithdrawnQueries(queries, version);
                     queries.putAll(version.queries());
                     version.references().values().forEach(table -> changes.addAll(table.changes()));
+                    long writeMillis = millisByVersion.getOrDefault(version.version(), Long.MAX_VALUE);
+                    version.streams().values().stream()
+                            .flatMap(stream -> stream.advances().stream())
+                            .forEach(advance -> advanceMillis.putIfAbsent(advance, writeMillis));
+                    version.dataflows().keySet().forEach(id -> planVersions.add(version.getPlan(id).getLatest()));
                 })
                 .join();
         Set<String> values = changes.stream()
@@ -36,7 +54,17 @@ public record CatalogHistory(Catalog catalog, Set<String> referenceValues) {
                 .flatMap(List::stream)
                 .map(String::valueOf)
                 .collect(Collectors.toSet());
-        return new CatalogHistory(latest.apply(List.copyOf(queries.values())), values);
+        return new CatalogHistory(latest.apply(List.copyOf(queries.values())), values, advanceMillis, planVersions);
+    }
+
+    private static Map<Long, Long> readWriteTimes(LogService log) {
+        Map<Long, Long> millisByVersion = new HashMap<>();
+        PartitionScanner.scanAll(log, Runnable::run, Namespace.DEFAULT.getCatalogPartition(), record -> {
+                    long version = Long.parseLong(Objects.requireNonNull(record.getKey()).decodeUtf8());
+                    millisByVersion.putIfAbsent(version, record.getTimestampMillis());
+                })
+                .join();
+        return millisByVersion;
     }
 
     /** A statement that drops or replaces a definition before its start removes it, so it has no output. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordedFeed implements LogAppender {
     private static final int INVALID_RECORD_INTERVAL = 997;
     private static final int DELIVERY_TIMEOUT_MILLIS = 600_000;
+    private static final int NO_PARTITION = -1;
 
     private final KafkaClients clients;
     private final Destination destination;
@@ -39,6 +40,7 @@ public final class RecordedFeed implements LogAppender {
     private final ClientLoop transactionLoop;
     private volatile @Nullable ProducerRecord<byte[], byte[]> lastTrade;
     private @Nullable KafkaProducer<byte[], byte[]> transactionalProducer;
+    private volatile int suspendedPartition = NO_PARTITION;
     private long tradeCount;
 
     public RecordedFeed(KafkaClients clients, Destination destination) {
@@ -67,6 +69,19 @@ public final class RecordedFeed implements LogAppender {
 
     public long getAbortedCount() {
         return abortedCount.get();
+    }
+
+    public int getPartitionCount() {
+        return partitionCount.get();
+    }
+
+    /** Discards the trades of {@code partition} until {@link #resumePartition}. */
+    public void suspendPartition(int partition) {
+        suspendedPartition = partition;
+    }
+
+    public void resumePartition() {
+        suspendedPartition = NO_PARTITION;
     }
 
     public void addPartitions(int addedCount) {
@@ -109,7 +124,7 @@ public final class RecordedFeed implements LogAppender {
     }
 
     private void sendTrades(int partition, ByteReader records) {
-        while (records.getRemaining() > 0) {
+        while (partition != suspendedPartition && records.getRemaining() > 0) {
             ByteReader body = new ByteReader(records.readBytes(records.readInt()));
             var trade = new ProducerRecord<>(
                     destination.topic(),

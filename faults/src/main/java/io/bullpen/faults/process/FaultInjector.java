@@ -60,6 +60,10 @@ record FaultInjector(
                 feed.addPartitions(random.nextInt(1, 3));
                 yield Repair.NONE;
             }
+            case IDLE_PARTITION -> {
+                feed.suspendPartition(random.nextInt(feed.getPartitionCount()));
+                yield feed::resumePartition;
+            }
             case FILL_BROKER_DISK -> fillDisk(cluster.getBrokerWithOwnDisk());
             case ISOLATE_WORKER -> cutLinks(worker, cluster.listNodes());
             case ISOLATE_LEADER -> cutLinks(leader, cluster.listNodes());

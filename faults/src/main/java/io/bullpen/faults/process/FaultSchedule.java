@@ -15,8 +15,6 @@ final class FaultSchedule {
     /** Longer than the failure timeout of every role. */
     private static final Duration MIN_FAULT_DURATION = Duration.ofSeconds(5);
 
-    private static final Duration HEALTHY_INTERVAL = Duration.ofSeconds(3);
-
     private final FaultTestOptions options;
     private final FaultInjector injector;
     private final ClusterObserver observer;
@@ -40,10 +38,10 @@ final class FaultSchedule {
         while (options.faultCount > 0
                 ? episodes.size() <= options.faultCount
                 : System.currentTimeMillis() < deadlineMillis) {
-            Thread.sleep(options.ignoreLatency ? Duration.ZERO : HEALTHY_INTERVAL);
+            Thread.sleep(options.ignoreLatency ? Duration.ZERO : options.healthyInterval);
             runEpisode(kinds.next());
         }
-        Thread.sleep(HEALTHY_INTERVAL);
+        Thread.sleep(options.healthyInterval);
         return episodes;
     }
 

@@ -39,6 +39,8 @@ public final class FaultTestCommand implements Callable<Integer> {
         RecordedRun.printProgress("seed %d; the nodes' logs are in %s".formatted(options.seed, options.directory));
         PromiseAudit audit = new PromiseAudit(runCluster(historyDirectory));
         System.out.println(audit.formatStalls());
+        System.out.println(audit.formatCoverage());
+        Files.write(options.directory.resolve("timeline.txt"), audit.listEvents());
         List<PromiseAudit.Finding> findings = audit.checkPromises(options.ignoreLatency);
         findings.forEach(finding -> System.out.println(finding.formatText()));
         long failedCount = findings.stream()

@@ -14,6 +14,12 @@ final class FaultTestOptions {
     @Option(names = "--faults", paramLabel = "N", description = "Inject this many faults, however long that takes.")
     int faultCount;
 
+    @Option(
+            names = "--healthy-interval",
+            paramLabel = "DURATION",
+            description = "The time without a fault after each recovery, in which latency is checked.")
+    Duration healthyInterval = Duration.ofSeconds(3);
+
     @Option(names = "--seed", paramLabel = "N", description = "Selects the trades, the faults and the statements.")
     long seed = 1;
 

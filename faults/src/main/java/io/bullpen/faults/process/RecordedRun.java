@@ -43,6 +43,12 @@ import java.util.concurrent.CompletableFuture;
 final class RecordedRun {
     private static final double LATE_SHARE = 0.002;
 
+    /** A symbol with this share is split even among three tasks, and each move of it changes the plan. */
+    private static final double HOT_SHARE = 0.5;
+
+    private static final Duration HOT_INTERVAL = Duration.ofSeconds(20);
+    private static final Map<String, String> STREAM_OPTIONS = Map.of("idle-timeout", "3s");
+
     /** Exceeds the longest window of the workloads, so that every trade reaches every result. */
     private static final Duration FINAL_WATERMARK_LEAD = Duration.ofMinutes(10);
 
@@ -60,7 +66,7 @@ final class RecordedRun {
         this.cluster = cluster;
         this.sandbox = sandbox;
         Path directory = BullpenCommand.getWorkloadDirectory();
-        workload = Workload.readDirectory(directory, options.queryFile, Map.of(), Map.of("start", "latest"));
+        workload = Workload.readDirectory(directory, options.queryFile, STREAM_OPTIONS, Map.of("start", "latest"));
         symbols = SymbolMix.resizeNames(SymbolMix.readNames(directory.resolve("symbols.csv")), options.symbolCount);
         destination =
                 Destination.of(workload.stream().topic(), options.partitionCount, Layout.SCATTERED, DataFormat.AVRO);
@@ -147,7 +153,7 @@ final class RecordedRun {
         return new FeedOptions(
                 options.seed,
                 Schedule.ofPaced(options.rate, Duration.ofDays(1)),
-                SymbolMix.of(symbols),
+                new SymbolMix(symbols, SymbolMix.DEFAULT_ZIPF_EXPONENT, HOT_SHARE, HOT_INTERVAL),
                 TradeModel.DEFAULT,
                 new Disorder(
                         usual.meanDelay(),
