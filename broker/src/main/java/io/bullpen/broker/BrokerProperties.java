@@ -65,10 +65,12 @@ final class BrokerProperties {
         setProperty("replica.lag.time.max.ms", 4000);
         setProperty("replica.fetch.backoff.ms", 100);
         // A transaction marker that was sent to a silent broker is sent to its successor only after these timeouts.
-        setProperty("request.timeout.ms", 5000);
+        setProperty("request.timeout.ms", 3000);
         setProperty("replica.socket.timeout.ms", 5000);
-        setProperty("socket.connection.setup.timeout.ms", 3000);
-        setProperty("socket.connection.setup.timeout.max.ms", 3000);
+        setProperty("socket.connection.setup.timeout.ms", 1500);
+        setProperty("socket.connection.setup.timeout.max.ms", 1500);
+        // Changes of the in-sync replicas and topic creations wait this long for a silent controller, 30 s by default.
+        setProperty("controller.socket.timeout.ms", 3000);
         // A follower adds a new partition only after its current fetch returns.
         setProperty("replica.fetch.wait.max.ms", 200);
         setProperty("group.initial.rebalance.delay.ms", 0);
@@ -86,7 +88,6 @@ final class BrokerProperties {
     private void configureStorage() {
         // Every partition preallocates its indexes, 20 MB by default.
         setProperty("log.index.size.max.bytes", 256 << 10);
-        setProperty("log.index.interval.bytes", 64 << 10);
         // Deletion frees whole segments.
         setProperty("log.segment.bytes", 64 << 20);
         setProperty("log.initial.task.delay.ms", 5000);

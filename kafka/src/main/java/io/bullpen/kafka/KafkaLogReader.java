@@ -42,7 +42,7 @@ import org.apache.kafka.common.utils.Timer;
 
 /** Fetches with one request per leader, and hands out cursors over the response buffers. */
 final class KafkaLogReader implements LogReader {
-    private static final int MAX_WAIT_MILLIS = BrokerClient.REQUEST_TIMEOUT_MILLIS / 5;
+    private static final int MAX_WAIT_MILLIS = BrokerClient.PROBE_DELAY_MILLIS * 2 / 3;
     private static final int MAX_SHARED_WAIT_MILLIS = 50;
     private static final int LEADER_CHECK_MILLIS = 2000;
 

@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import java.util.stream.Gatherers;
+import java.util.function.Function;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -80,7 +82,7 @@ public final class KafkaLogService implements LogService {
     private final PagePool pagePool = new PagePool();
     private final Set<ClientSession> sessions = ConcurrentHashMap.newKeySet();
     private final Queue<ClientSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
-    private final BrokerHealth health = new BrokerHealth();
+    private final BrokerHealth health;
     private final Admin admin;
     private final TopicCreator topicCreator;
 
@@ -101,8 +103,6 @@ public final class KafkaLogService implements LogService {
         properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
         properties.putIfAbsent(AdminClientConfig.CLIENT_ID_CONFIG, "bullpen");
         properties.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, BrokerClient.REQUEST_TIMEOUT_MILLIS);
-        properties.putIfAbsent(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int)
-                RetryPolicy.DEFAULT.timeout().toMillis());
         properties.putIfAbsent(AdminClientConfig.RETRY_BACKOFF_MS_CONFIG, 20);
         properties.putIfAbsent(AdminClientConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
         try {
@@ -115,7 +115,8 @@ public final class KafkaLogService implements LogService {
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
                     e);
         }
-        topicCreator = new TopicCreator(admin, openSession(MemoryPool.NONE));
+        health = new BrokerHealth(configuration);
+        topicCreator = new TopicCreator(openSession(MemoryPool.NONE));
     }
 
     /** Returns a service that also reads the topics of other clusters, and whose closing closes this one. */
@@ -163,41 +164,22 @@ public final class KafkaLogService implements LogService {
             String topic, int partitionCount, Map<String, String> topicConfiguration) {
         Map<String, String> settings = new HashMap<>(topicConfiguration);
         settings.putIfAbsent(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(MAX_MESSAGE_BYTES));
-        return topicCreator.createTopic(
-                new NewTopic(topic, Optional.of(partitionCount), Optional.empty()).configs(settings));
+        return topicCreator.createTopic(topic, partitionCount, settings);
     }
 
     @Override
     public CompletableFuture<Void> deleteTopic(String topic) {
-        return CompletableFuture.allOf(adaptOptional(
-                "delete topic \"%s\"".formatted(topic),
-                admin.deleteTopics(List.of(topic)).all()));
+        return CompletableFuture.allOf(callOnIdleSession("delete topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).deleteTopic()));
     }
 
     @Override
     public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        KafkaFuture<Config> topicSettings = admin.describeConfigs(List.of(resource))
-                .all()
-                .thenApply(settings -> Objects.requireNonNull(settings.get(resource)));
-        return findTopic(topic)
-                .thenCombine(
-                        adaptOptional("read the settings of topic \"%s\"".formatted(topic), topicSettings),
-                        (description, settings) -> description.flatMap(found -> settings.map(values -> buildDescription(
-                                found.topicId().toString(), found.partitions().size(), values))));
+        return callOnIdleSession("describe topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).describeTopic());
     }
 
     @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
-        ClientSession session = Objects.requireNonNullElseGet(idleSessions.poll(), () -> openSession(MemoryPool.NONE));
-        return session.submitOperation(
-                        "list the offsets of topic \"%s\" on Kafka at %s".formatted(topic, bootstrapServers),
-                        new OffsetLister(session, topic)::listRanges)
-                .whenComplete((_, _) -> {
-                    if (!idleSessions.offer(session)) {
-                        session.close();
-                    }
-                });
+        return callOnIdleSession("list the offsets of topic \"%s\"".formatted(topic), session -> new OffsetLister(session, topic).listRanges());
     }
 
     @Override
@@ -211,11 +193,14 @@ public final class KafkaLogService implements LogService {
 
     @Override
     public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
-        // Within one call, the admin client backs off for up to a second between the IDs of one coordinator.
+        // A broker handles the requests of one connection one at a time, and each is a replicated write.
+        int groupSize = transactionalIds.size() / MAX_IDLE_SESSION_COUNT + 1;
         return CompletableFuture.allOf(transactionalIds.stream()
-                .map(id -> adaptFuture(
-                        "fence the writer \"%s\"".formatted(id),
-                        admin.fenceProducers(List.of(id)).all()))
+                .gather(Gatherers.windowFixed(groupSize))
+                .map(ids -> callOnIdleSession("fence the writers " + ids, session -> {
+                    new WriterFencer(session).fenceWriters(ids);
+                    return ids;
+                }))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -241,17 +226,6 @@ public final class KafkaLogService implements LogService {
     public void close() {
         sessions.forEach(ClientSession::close);
         admin.close(Duration.ZERO);
-    }
-
-    private static TopicDescription buildDescription(String topicId, int partitionCount, Config settings) {
-        String timestampType =
-                settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG).value();
-        String cleanupPolicy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
-        return new TopicDescription(
-                topicId,
-                partitionCount,
-                timestampType.equals(TimestampType.LOG_APPEND_TIME.name),
-                cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
     }
 
     private static CompressionType parseCompression(String name) {
@@ -283,22 +257,14 @@ public final class KafkaLogService implements LogService {
         return session;
     }
 
-    private CompletableFuture<Optional<org.apache.kafka.clients.admin.TopicDescription>> findTopic(String topic) {
-        return adaptOptional(
-                "describe topic \"%s\"".formatted(topic),
-                Objects.requireNonNull(
-                        admin.describeTopics(List.of(topic)).topicNameValues().get(topic)));
-    }
-
-    /** Completes with an empty value if the topic does not exist. */
-    private <T> CompletableFuture<Optional<T>> adaptOptional(String action, KafkaFuture<T> future) {
-        return adaptFuture(action, future).thenApply(Optional::ofNullable).exceptionally(failure -> {
-            LogException translated = LogErrors.translateFailure(action, failure);
-            if (translated.getCause() instanceof UnknownTopicOrPartitionException) {
-                return Optional.empty();
-            }
-            throw translated;
-        });
+    private <T> CompletableFuture<T> callOnIdleSession(String action, Function<ClientSession, T> operation) {
+        ClientSession session = Objects.requireNonNullElseGet(idleSessions.poll(), () -> openSession(MemoryPool.NONE));
+        return session.submitOperation(action + " on Kafka at " + bootstrapServers, () -> operation.apply(session))
+                .whenComplete((_, _) -> {
+                    if (!idleSessions.offer(session)) {
+                        session.close();
+                    }
+                });
     }
 
     private <T> CompletableFuture<T> adaptFuture(String action, KafkaFuture<T> future) {

@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import java.util.Set;
+
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -33,6 +35,10 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     }
 
     private Map<LogPartition, OffsetRange> writeTransaction(BatchSet batches) {
+        Set<LogPartition> partitions = batches.getBatches().keySet();
+        if (session.getMetadata().countKnownLeaders(partitions) > 1) {
+            coordinator.addPartitions(producer, partitions);
+        }
         Map<LogPartition, OffsetRange> offsets = new BatchSender(session, producer).sendBatches(batches);
         // A transaction begins with its first record, and the coordinator refuses to commit one that has not begun.
         if (!offsets.isEmpty()) {

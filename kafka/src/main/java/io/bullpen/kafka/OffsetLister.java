@@ -1,5 +1,10 @@
 package io.bullpen.kafka;
 
+import java.util.ArrayList;
+import io.bullpen.kafka.client.BrokerCall;
+import java.util.HashMap;
+import java.util.Objects;
+
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
@@ -31,38 +36,41 @@ record OffsetLister(ClientSession session, String topic) {
                 throw new NotEnoughReplicasException("fewer than half of the replicas answer");
             }
             // The ends are listed last, so that none is below its start.
-            long[] starts = listOffsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-            long[] ends = listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+            var starts = listOffsets(session, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+            var ends = listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
             return partitions.stream()
-                    .map(partition -> new OffsetRange(starts[partition.index()], ends[partition.index()]))
+                    .map(partition -> new OffsetRange(Objects.requireNonNull(starts.get(partition)), Objects.requireNonNull(ends.get(partition))))
                     .toList();
         });
     }
 
-    private long[] listOffsets(List<LogPartition> partitions, long timestamp) {
-        Map<Node, ListOffsetsTopic> requests = new LinkedHashMap<>();
+    /** Asks the loaded leaders of {@code partitions}, all at once, for the offsets at {@code timestamp}. */
+    static Map<LogPartition, Long> listOffsets(ClientSession session, List<LogPartition> partitions, long timestamp) {
+        Map<Node, Map<String, ListOffsetsTopic>> requests = new LinkedHashMap<>();
         for (LogPartition partition : partitions) {
             PartitionLeader leader = session.getMetadata().getLeader(partition);
-            requests.computeIfAbsent(leader.broker(), _ -> new ListOffsetsTopic().setName(topic))
+            requests.computeIfAbsent(leader.broker(), _ -> new LinkedHashMap<>())
+                    .computeIfAbsent(partition.topic(), name -> new ListOffsetsTopic().setName(name))
                     .partitions()
                     .add(new ListOffsetsPartition()
                             .setPartitionIndex(partition.index())
                             .setCurrentLeaderEpoch(leader.epoch())
                             .setTimestamp(timestamp));
         }
-        long[] offsets = new long[partitions.size()];
-        requests.forEach((broker, request) -> {
-            var builder = ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
-                    .setTargetTimes(List.of(request));
-            for (var partition : session.getClient()
-                    .executeCall(broker, builder, ListOffsetsResponse.class)
-                    .topics()
-                    .getFirst()
-                    .partitions()) {
-                Errors.forCode(partition.errorCode()).maybeThrow();
-                offsets[partition.partitionIndex()] = partition.offset();
+        List<BrokerCall> calls = new ArrayList<>();
+        requests.forEach((broker, topics) -> calls.add(new BrokerCall(
+                broker,
+                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED).setTargetTimes(List.copyOf(topics.values())))));
+        session.getClient().executeCalls(calls);
+        Map<LogPartition, Long> offsets = new HashMap<>();
+        for (BrokerCall call : calls) {
+            for (var answer : call.getResponse(ListOffsetsResponse.class).topics()) {
+                for (var partition : answer.partitions()) {
+                    Errors.forCode(partition.errorCode()).maybeThrow();
+                    offsets.put(new LogPartition(answer.name(), partition.partitionIndex()), partition.offset());
+                }
             }
-        });
+        }
         return offsets;
     }
 }

@@ -1,11 +1,24 @@
 package io.bullpen.kafka;
 
+import io.bullpen.kafka.client.BrokerClient;
+import io.bullpen.environment.log.LogPartition;
+
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.CreateTopicsResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.errors.RetriableException;
 import io.bullpen.kafka.client.ClientSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MetadataCache;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -14,7 +27,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -24,23 +39,23 @@ final class TopicCreator {
     /** A controller accepts at most 10,000 partitions in one request. */
     private static final int MAX_TOPICS_PER_REQUEST = 32;
 
-    private final Admin admin;
     private final ClientSession session;
     private final BlockingQueue<Creation> queue = new LinkedBlockingQueue<>();
 
-    private record Creation(NewTopic topic, CompletableFuture<Void> result) {
+    private record Creation(CreatableTopic topic, CompletableFuture<Void> result) {
         void onFailure(Throwable failure) {
             result.completeExceptionally(
                     LogErrors.translateFailure("create topic \"%s\"".formatted(topic.name()), failure));
         }
     }
 
-    TopicCreator(Admin admin, ClientSession session) {
-        this.admin = admin;
+    TopicCreator(ClientSession session) {
         this.session = session;
     }
 
-    CompletableFuture<Void> createTopic(NewTopic topic) {
+    CompletableFuture<Void> createTopic(String name, int partitionCount, Map<String, String> settings) {
+        CreatableTopic topic = new CreatableTopic().setName(name).setNumPartitions(partitionCount).setReplicationFactor(CreateTopicsRequest.NO_REPLICATION_FACTOR);
+        settings.forEach((key, value) -> topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
         Creation creation = new Creation(topic, new CompletableFuture<>());
         queue.add(creation);
         return session.submitOperation("create a topic", () -> {
@@ -56,10 +71,8 @@ final class TopicCreator {
             return;
         }
         try {
-            List<String> topics = requestCreation(creations);
-            session.runWithRetries(() -> checkPropagation(topics));
-            // A leader answers only after it has created the partition's log.
-            topics.forEach(topic -> new OffsetLister(session, topic).listRanges());
+            List<String> topics = session.callWithRetries(() -> requestCreation(creations));
+            session.runWithRetries(() -> checkLeaders(checkPropagation(topics)));
             creations.forEach(creation -> creation.result().complete(null));
         } catch (RuntimeException e) {
             creations.forEach(creation -> creation.onFailure(e));
@@ -68,35 +81,49 @@ final class TopicCreator {
 
     /** Returns the topics that now exist, and fails the other creations. */
     private List<String> requestCreation(List<Creation> creations) {
-        var outcomes = admin.createTopics(
-                        creations.stream().map(Creation::topic).toList())
-                .values();
-        Set<String> topics = new LinkedHashSet<>(outcomes.keySet());
+        var request = new CreateTopicsRequestData().setTimeoutMs(BrokerClient.REQUEST_TIMEOUT_MILLIS);
+        Set<String> topics = new LinkedHashSet<>();
         for (Creation creation : creations) {
-            try {
-                Objects.requireNonNull(outcomes.get(creation.topic().name()))
-                        .toCompletionStage()
-                        .toCompletableFuture()
-                        .join();
-            } catch (CompletionException e) {
-                if (!(e.getCause() instanceof TopicExistsException)) {
-                    creation.onFailure(e);
-                    topics.remove(creation.topic().name());
-                }
+            if (topics.add(creation.topic().name())) {
+                request.topics().add(creation.topic().duplicate());
+            }
+        }
+        var outcomes = session.callAnyBroker(new CreateTopicsRequest.Builder(request), CreateTopicsResponse.class).data().topics();
+        for (Creation creation : creations) {
+            var outcome = outcomes.find(creation.topic().name());
+            Errors error = Errors.forCode(outcome.errorCode());
+            if (error.exception() instanceof RetriableException) {
+                throw error.exception(outcome.errorMessage());
+            }
+            if (error != Errors.NONE && error != Errors.TOPIC_ALREADY_EXISTS) {
+                creation.onFailure(error.exception(outcome.errorMessage()));
+                topics.remove(outcome.name());
             }
         }
         return List.copyOf(topics);
     }
 
-    /** Throws a retriable exception unless every broker knows {@code topics} and their leaders. */
-    private void checkPropagation(List<String> topics) {
+    /** A leader lists a partition's offsets only after it has created its log. */
+    private void checkLeaders(List<LogPartition> partitions) {
+        session.getMetadata().loadLeaders(partitions);
+        var _ = OffsetLister.listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    /** Returns the partitions of {@code topics} if every broker knows them and their leaders. */
+    private List<LogPartition> checkPropagation(List<String> topics) {
         MetadataCache metadata = session.getMetadata();
+        Set<LogPartition> partitions = new LinkedHashSet<>();
         for (Node broker :
                 metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).brokers()) {
             MetadataResponse response = metadata.fetchMetadata(broker, topics);
             if (!response.errors().isEmpty()) {
                 throw new LeaderNotAvailableException("broker %d reports %s".formatted(broker.id(), response.errors()));
             }
+            for (var topic : response.topicMetadata()) {
+                topic.partitionMetadata()
+                        .forEach(partition -> partitions.add(new LogPartition(topic.topic(), partition.partition())));
+            }
         }
+        return List.copyOf(partitions);
     }
 }

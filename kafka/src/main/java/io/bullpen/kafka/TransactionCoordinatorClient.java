@@ -1,5 +1,15 @@
 package io.bullpen.kafka;
 
+import java.util.Collection;
+import java.util.HashMap;
+import io.bullpen.environment.log.LogPartition;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.kafka.batch.ProducerIdentity;
@@ -26,8 +36,13 @@ import org.jspecify.annotations.Nullable;
  * to a transaction by themselves, and each transaction has its own epoch, so a delayed request cannot enter a later one.
  */
 final class TransactionCoordinatorClient {
-    private static final int TRANSACTION_TIMEOUT_MILLIS = 15_000;
+    /** Recovery fences a failed writer and does not wait for this, so it can be long enough for a slow commit. */
+    private static final int TRANSACTION_TIMEOUT_MILLIS = 60_000;
+
     private static final int REQUIRED_TRANSACTION_VERSION = 2;
+
+    /** After these errors no partition has been added. The produce request then reports which one is the cause. */
+    private static final Set<Errors> PARTITION_ERRORS = Set.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED, Errors.OPERATION_NOT_ATTEMPTED);
 
     private final ClientSession session;
     private final @Nullable String transactionalId;
@@ -38,12 +53,27 @@ final class TransactionCoordinatorClient {
         this.transactionalId = transactionalId;
     }
 
+    static InitProducerIdRequest.Builder buildInitRequest(@Nullable String transactionalId) {
+        return new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS));
+    }
+
+    static Map<String, Node> findCoordinators(ClientSession session, List<String> transactionalIds) {
+        var request = new FindCoordinatorRequestData()
+                .setKeyType(CoordinatorType.TRANSACTION.id())
+                .setCoordinatorKeys(transactionalIds);
+        Map<String, Node> coordinators = new HashMap<>();
+        for (var found : session.callAnyBroker(new FindCoordinatorRequest.Builder(request), FindCoordinatorResponse.class).coordinators()) {
+            Errors.forCode(found.errorCode()).maybeThrow();
+            coordinators.put(found.key(), new Node(found.nodeId(), found.host(), found.port()));
+        }
+        return coordinators;
+    }
+
     /** Returns a new identity, after ending the open transaction of any earlier one. */
     ProducerIdentity initializeProducer() {
-        var request = new InitProducerIdRequestData()
-                .setTransactionalId(transactionalId)
-                .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS);
-        var response = callCoordinator(new InitProducerIdRequest.Builder(request), InitProducerIdResponse.class)
+        var response = callCoordinator(buildInitRequest(transactionalId), InitProducerIdResponse.class)
                 .data();
         int version = session.getClient().getFeatureLevel("transaction.version");
         if (transactionalId != null && version < REQUIRED_TRANSACTION_VERSION) {
@@ -54,6 +84,17 @@ final class TransactionCoordinatorClient {
                     null);
         }
         return new ProducerIdentity(transactionalId, response.producerId(), response.producerEpoch());
+    }
+
+    /**
+     * Begins a transaction with all of its {@code partitions}, in one replicated write. Without this, each leader adds its
+     * own partitions, and the coordinator writes those additions one after another.
+     */
+    void addPartitions(ProducerIdentity producer, Collection<LogPartition> partitions) {
+        List<TopicPartition> added = partitions.stream().map(partition -> new TopicPartition(partition.topic(), partition.index())).toList();
+        var _ = callCoordinator(
+                AddPartitionsToTxnRequest.Builder.forClient(transactionalId, producer.id(), producer.epoch(), added),
+                AddPartitionsToTxnResponse.class);
     }
 
     /**
@@ -76,32 +117,25 @@ final class TransactionCoordinatorClient {
         return session.callWithRetries(() -> {
             boolean cached = coordinator != null;
             Node broker = coordinator == null ? findCoordinator() : coordinator;
-            // Any failure makes the next attempt look the coordinator up again.
+            // Any other failure than a busy transaction makes the next attempt look the coordinator up again.
             coordinator = null;
             R response = session.getClient().executeCall(broker, request, responseType);
             if (cached && response.errorCounts().containsKey(Errors.INVALID_TXN_STATE)) {
                 // A deposed coordinator that is cut off from its successor has not seen the transaction begin.
                 throw Errors.NOT_COORDINATOR.exception();
             }
-            response.errorCounts().keySet().forEach(Errors::maybeThrow);
+            if (response.errorCounts().containsKey(Errors.CONCURRENT_TRANSACTIONS)) {
+                coordinator = broker;
+            }
+            response.errorCounts().keySet().stream().filter(error -> !PARTITION_ERRORS.contains(error)).forEach(Errors::maybeThrow);
             coordinator = broker;
             return response;
         });
     }
 
     private Node findCoordinator() {
-        Node anyBroker = session.getMetadata().getAnyBroker();
-        if (transactionalId == null) {
-            return anyBroker;
-        }
-        var request = new FindCoordinatorRequestData()
-                .setKeyType(CoordinatorType.TRANSACTION.id())
-                .setCoordinatorKeys(List.of(transactionalId));
-        var found = session.getClient()
-                .executeCall(anyBroker, new FindCoordinatorRequest.Builder(request), FindCoordinatorResponse.class)
-                .coordinators()
-                .getFirst();
-        Errors.forCode(found.errorCode()).maybeThrow();
-        return new Node(found.nodeId(), found.host(), found.port());
+        return transactionalId == null
+                ? session.getMetadata().getAnyBroker()
+                : Objects.requireNonNull(findCoordinators(session, List.of(transactionalId)).get(transactionalId));
     }
 }

@@ -1,5 +1,10 @@
 package io.bullpen.kafka;
 
+import java.time.Duration;
+import io.bullpen.kafka.client.RetryPolicy;
+
+import org.apache.kafka.common.utils.Time;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.environment.log.LogPartition;
@@ -30,12 +35,14 @@ class DeposedLeaderTest {
     private final List<FakeBroker> brokers = new ArrayList<>();
     private final KafkaLogService log;
     private volatile Errors outdatedFetchError = Errors.NONE;
+    private volatile Duration outdatedFetchDelay = Duration.ZERO;
+    private volatile boolean outdatedBrokerRemoved;
 
     DeposedLeaderTest() throws IOException {
         for (int leaderId : List.of(0, 1, 1)) {
             brokers.add(new FakeBroker(request -> buildResponse(request, leaderId)));
         }
-        log = new KafkaLogService("127.0.0.1:" + brokers.getFirst().getPort(), Map.of());
+        log = openService(Duration.ofHours(1), RetryPolicy.DEFAULT);
     }
 
     @AfterEach
@@ -67,6 +74,28 @@ class DeposedLeaderTest {
         assertThat(fetchEndOffset(CURRENT_END, 0)).isEqualTo(CURRENT_END);
     }
 
+    @Test
+    @Timeout(60)
+    void abandonsRequestToBrokerThatTheOthersHaveRemoved() {
+        outdatedFetchDelay = Duration.ofMinutes(2);
+        outdatedBrokerRemoved = true;
+
+        assertThat(fetchEndOffset(OUTDATED_END, 0)).isEqualTo(CURRENT_END);
+    }
+
+    @Test
+    void waitsLongerForSlowBrokerThatIsStillAMember() {
+        outdatedFetchDelay = Duration.ofMillis(500);
+        try (var service = openService(Duration.ofMillis(300), new RetryPolicy(Duration.ofMillis(250), Duration.ZERO));
+                LogReader reader = service.openReader()) {
+            assertThat(reader.fetch(List.of(new PartitionFetch(PARTITION, null, OUTDATED_END, 1024)), 0).join()).hasSize(1);
+        }
+    }
+
+    private KafkaLogService openService(Duration requestTimeout, RetryPolicy retryPolicy) {
+        return new KafkaLogService("127.0.0.1:" + brokers.getFirst().getPort(), Map.of("request.timeout.ms", Long.toString(requestTimeout.toMillis())), retryPolicy);
+    }
+
     private long fetchEndOffset(long offset, int waitMillis) {
         List<PartitionFetch> request = List.of(new PartitionFetch(PARTITION, null, offset, 1024));
         try (LogReader reader = log.openReader()) {
@@ -85,6 +114,7 @@ class DeposedLeaderTest {
                 yield new ListOffsetsResponseData().setTopics(List.of(topic));
             }
             case FETCH -> {
+                Time.SYSTEM.sleep(leaderId == 0 ? outdatedFetchDelay.toMillis() : 0);
                 var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(TOPIC_ID);
                 Errors error = leaderId == 0 ? outdatedFetchError : Errors.NONE;
                 topic.partitions()
@@ -99,7 +129,7 @@ class DeposedLeaderTest {
 
     private MetadataResponseData buildMetadata(int leaderId) {
         MetadataResponseData metadata = new MetadataResponseData();
-        for (int id = 0; id < brokers.size(); id++) {
+        for (int id = outdatedBrokerRemoved ? leaderId : 0; id < brokers.size(); id++) {
             metadata.brokers()
                     .add(new MetadataResponseData.MetadataResponseBroker()
                             .setNodeId(id)

@@ -52,9 +52,16 @@ public final class BrokerCall {
         return response != null || failure != null;
     }
 
-    void onResponse(ClientResponse outcome) {
+    boolean isSlow() {
+        return failure instanceof SlowResponseException;
+    }
+
+    /** {@code canWaitLonger} is true if a retry would have a longer timeout. */
+    void onResponse(ClientResponse outcome, boolean canWaitLonger) {
         if (outcome.hasResponse()) {
             response = outcome.responseBody();
+        } else if (outcome.wasTimedOut() && canWaitLonger) {
+            failure = new SlowResponseException("the Kafka broker at %s did not answer within %d ms".formatted(getAddress(), outcome.requestLatencyMs()));
         } else {
             onFailure(outcome.versionMismatch());
         }

@@ -26,22 +26,30 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Blocking requests over one connection per broker, with the configured TLS and SASL. Owned by one thread. */
 public final class BrokerClient implements AutoCloseable {
-    /** After this long without a response, a broker counts as failed and its partitions' leaders are looked up again. */
-    public static final int REQUEST_TIMEOUT_MILLIS = 5000;
+    /** The first timeout of a request. It doubles after each expiry, because a retry adds to a busy broker's load. */
+    public static final int REQUEST_TIMEOUT_MILLIS = 10_000;
 
+    /** While a call takes longer than this, {@link BrokerHealth} finds out whether its broker has failed. */
+    public static final int PROBE_DELAY_MILLIS = 1500;
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 2;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+    private static final int VERSION_REQUEST_TIMEOUT_MILLIS = 5000;
     private static final int RECONNECT_BACKOFF_MILLIS = 20;
-    private static final int TIMEOUT_CHECK_MILLIS = 500;
+    private static final int TIMEOUT_CHECK_MILLIS = 100;
 
     private final Metrics metrics = new Metrics();
     private final ApiVersions apiVersions = new ApiVersions();
     private final Map<String, Node> connectionsByAddress = new HashMap<>();
     private final BrokerHealth health;
     private final NetworkClient network;
+    private final int firstTimeoutMillis;
+    private int timeoutDoublingCount;
     private volatile boolean cancelled;
 
     public BrokerClient(AdminClientConfig configuration, BrokerHealth health, MemoryPool responseMemory) {
         this.health = health;
+        firstTimeoutMillis = configuration.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
         LogContext logContext = new LogContext();
         Selector selector = new Selector(
                 NetworkReceive.UNLIMITED,
@@ -64,7 +72,7 @@ public final class BrokerClient implements AutoCloseable {
                 RECONNECT_BACKOFF_MILLIS,
                 Selectable.USE_DEFAULT_BUFFER_SIZE,
                 Selectable.USE_DEFAULT_BUFFER_SIZE,
-                /* defaultRequestTimeoutMs= */ CONNECT_TIMEOUT_MILLIS,
+                /* defaultRequestTimeoutMs= */ VERSION_REQUEST_TIMEOUT_MILLIS,
                 CONNECT_TIMEOUT_MILLIS,
                 CONNECT_TIMEOUT_MILLIS,
                 Time.SYSTEM,
@@ -84,6 +92,7 @@ public final class BrokerClient implements AutoCloseable {
                     .computeIfAbsent(findConnection(call), _ -> new ArrayDeque<>())
                     .add(call);
         }
+        long startMillis = Time.SYSTEM.hiResClockMs();
         while (true) {
             if (cancelled) {
                 throw new IllegalStateException("the client is closed");
@@ -91,11 +100,18 @@ public final class BrokerClient implements AutoCloseable {
             long now = Time.SYSTEM.milliseconds();
             long timeoutMillis = TIMEOUT_CHECK_MILLIS;
             for (var entry : unsentCalls.entrySet()) {
+                if (health.isRemoved(entry.getKey())) {
+                    abandonCalls(entry.getKey(), entry.getValue());
+                }
                 timeoutMillis = Math.min(timeoutMillis, sendCalls(entry.getKey(), entry.getValue(), now));
             }
             if (calls.stream().allMatch(BrokerCall::isDone)) {
                 calls.forEach(health::recordOutcome);
+                timeoutDoublingCount += calls.stream().anyMatch(BrokerCall::isSlow) ? 1 : 0;
                 return;
+            }
+            if (Time.SYSTEM.hiResClockMs() - startMillis > PROBE_DELAY_MILLIS) {
+                health.probeBrokers();
             }
             network.poll(timeoutMillis, now);
         }
@@ -112,6 +128,10 @@ public final class BrokerClient implements AutoCloseable {
     public int getFeatureLevel(String feature) {
         Map<String, Short> levels = apiVersions.getFinalizedFeaturesInfo().finalizedFeatures;
         return levels == null ? 0 : levels.getOrDefault(feature, (short) 0);
+    }
+
+    void resetTimeout() {
+        timeoutDoublingCount = 0;
     }
 
     /** Makes the current and all later calls throw, and sends no more bytes. Any thread may call it. */
@@ -134,6 +154,16 @@ public final class BrokerClient implements AutoCloseable {
                 _ -> new Node(nextId, call.getBroker().host(), call.getBroker().port()));
     }
 
+    private void abandonCalls(Node connection, Deque<BrokerCall> unsentCalls) {
+        if (network.hasInFlightRequests(connection.idString())) {
+            network.disconnect(connection.idString());
+        }
+        unsentCalls.forEach(call -> call.onFailure(null));
+        unsentCalls.clear();
+        // The broker may have returned.
+        health.probeBrokers();
+    }
+
     /** Sends what the connection accepts, and returns the time in milliseconds until a quota allows more. */
     private long sendCalls(Node connection, Deque<BrokerCall> calls, long now) {
         while (!calls.isEmpty()) {
@@ -145,8 +175,7 @@ public final class BrokerClient implements AutoCloseable {
                                 call.getRequest(),
                                 now,
                                 true,
-                                REQUEST_TIMEOUT_MILLIS,
-                                call::onResponse),
+firstTimeoutMillis << timeoutDoublingCount, outcome -> call.onResponse(outcome, timeoutDoublingCount < MAX_TIMEOUT_DOUBLINGS)),
                         now);
             } else if (network.connectionFailed(connection)) {
                 calls.remove().onFailure(network.authenticationException(connection));

@@ -1,34 +1,124 @@
 package io.bullpen.kafka.client;
 
+import java.util.Collection;
+import java.util.stream.Collectors;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.utils.Time;
 
-/** Remembers which brokers did not answer, so that the clients of a process do not each wait for the same timeout. */
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What the clients of a process have learned about the brokers. Any thread may call it.
+ *
+ * <p>A timeout cannot tell a busy broker from a failed one, but the other brokers can: they stop listing a broker when
+ * the controller moves its partitions. So requests have a long timeout, and end early when their broker is removed.
+ */
 public final class BrokerHealth {
     private static final int FAILURE_MEMORY_MILLIS = 60_000;
+    private static final int PROBE_INTERVAL_MILLIS = 250;
+    private static final int PROBE_DURATION_MILLIS = 1000;
 
-    private final Map<String, Long> expiryMillisByAddress = new ConcurrentHashMap<>();
+    /** A single broker may omit a live one because it is itself cut off from the controller. */
+    private static final int MIN_OMISSION_COUNT = 2;
+
+    private final AdminClientConfig configuration;
+    private final Map<String, Long> failureExpiryMillisByAddress = new ConcurrentHashMap<>();
+    private final Map<String, Node> brokersByAddress = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> membersByReporter = new HashMap<>();
+    private final Set<String> probedAddresses = ConcurrentHashMap.newKeySet();
+    private volatile Set<String> removedAddresses = Set.of();
+    private volatile long probeEndMillis;
+
+    public BrokerHealth(AdminClientConfig configuration) {
+        this.configuration = configuration;
+    }
 
     void recordOutcome(BrokerCall call) {
         if (call.hasResponse()) {
-            expiryMillisByAddress.remove(call.getAddress());
+            failureExpiryMillisByAddress.remove(call.getAddress());
         } else {
-            expiryMillisByAddress.put(call.getAddress(), Time.SYSTEM.hiResClockMs() + FAILURE_MEMORY_MILLIS);
+            failureExpiryMillisByAddress.put(call.getAddress(), Time.SYSTEM.hiResClockMs() + FAILURE_MEMORY_MILLIS);
         }
     }
 
-    /** Returns {@code brokers} in their order, except that those whose last call failed come last. */
+    /** Records the live brokers that {@code reporter} lists. A bootstrap address that is only an alias has no vote. */
+    synchronized void recordMembers(Node reporter, Collection<Node> members) {
+        members.forEach(member -> brokersByAddress.put(BrokerCall.formatAddress(member), member));
+        Set<String> addresses = members.stream().map(BrokerCall::formatAddress).collect(Collectors.toSet());
+        String reporterAddress = BrokerCall.formatAddress(reporter);
+        if (brokersByAddress.containsKey(reporterAddress)
+                && !addresses.equals(membersByReporter.put(reporterAddress, addresses))) {
+            updateRemovedAddresses();
+        }
+    }
+
+    boolean isRemoved(Node broker) {
+        return !removedAddresses.isEmpty() && removedAddresses.contains(BrokerCall.formatAddress(broker));
+    }
+
+    /** Asks every known broker for the members, repeatedly and in the background, until shortly after the last call. */
+    void probeBrokers() {
+        probeEndMillis = Time.SYSTEM.hiResClockMs() + PROBE_DURATION_MILLIS;
+        brokersByAddress.forEach((address, broker) -> {
+            if (probedAddresses.add(address)) {
+                Thread.ofVirtual().name("kafka-probe").start(() -> probeBroker(broker));
+            }
+        });
+    }
+
+    /** Returns {@code brokers} in their order, except that those that are removed or whose last call failed come last. */
     List<Node> sortBrokers(List<Node> brokers) {
         long nowMillis = Time.SYSTEM.hiResClockMs();
-        expiryMillisByAddress.values().removeIf(expiryMillis -> expiryMillis < nowMillis);
-        Set<String> failed = Set.copyOf(expiryMillisByAddress.keySet());
+        failureExpiryMillisByAddress.values().removeIf(expiryMillis -> expiryMillis < nowMillis);
+        Set<String> failed = Set.copyOf(failureExpiryMillisByAddress.keySet());
+        Set<String> removed = removedAddresses;
         return brokers.stream()
-                .sorted(Comparator.comparing(broker -> failed.contains(BrokerCall.formatAddress(broker))))
+                .sorted(Comparator.comparing(
+                        BrokerCall::formatAddress,
+                        Comparator.<String, Boolean>comparing(removed::contains).thenComparing(failed::contains)))
                 .toList();
+    }
+
+    private void probeBroker(Node broker) {
+        // The probe has a health record without brokers, so that a slow probe does not prolong the probing.
+        try (BrokerClient client = new BrokerClient(configuration, new BrokerHealth(configuration), MemoryPool.NONE)) {
+            while (Time.SYSTEM.hiResClockMs() < probeEndMillis) {
+                var request = MetadataRequest.Builder.forTopicNames(List.of(), false);
+                recordMembers(broker, client.executeCall(broker, request, MetadataResponse.class).brokers());
+                Time.SYSTEM.sleep(PROBE_INTERVAL_MILLIS);
+            }
+        } catch (KafkaException _) {
+            discardReport(broker);
+        } finally {
+            probedAddresses.remove(BrokerCall.formatAddress(broker));
+        }
+    }
+
+    private synchronized void discardReport(Node reporter) {
+        membersByReporter.remove(BrokerCall.formatAddress(reporter));
+        updateRemovedAddresses();
+    }
+
+    private void updateRemovedAddresses() {
+        removedAddresses = brokersByAddress.keySet().stream()
+                .filter(this::isOmittedByMajority)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private boolean isOmittedByMajority(String address) {
+        Map<String, Set<String>> reports = new HashMap<>(membersByReporter);
+        reports.remove(address);
+        long omissionCount = reports.values().stream().filter(members -> !members.contains(address)).count();
+        return omissionCount >= MIN_OMISSION_COUNT && 2 * omissionCount > reports.size();
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.kafka.client;
 
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -61,8 +63,13 @@ public final class ClientSession implements AutoCloseable {
         return metadata;
     }
 
+    public <R extends AbstractResponse> R callAnyBroker(AbstractRequest.Builder<?> request, Class<R> responseType) {
+        return client.executeCall(metadata.getAnyBroker(), request, responseType);
+    }
+
     /** Applies the {@link RetryPolicy}, with new metadata for each retry. */
     public <T> T callWithRetries(Supplier<T> attempt) {
+        client.resetTimeout();
         return retryPolicy.callWithRetries(() -> {
             try {
                 return attempt.get();

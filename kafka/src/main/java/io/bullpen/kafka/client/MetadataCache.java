@@ -1,5 +1,8 @@
 package io.bullpen.kafka.client;
 
+import java.util.Objects;
+
+import java.util.concurrent.ThreadLocalRandom;
 import io.bullpen.environment.log.LogPartition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +37,8 @@ public final class MetadataCache {
     private final Map<LogPartition, PartitionLeader> leaders = new HashMap<>();
     private final Set<LogPartition> validPartitions = new HashSet<>();
     private List<Node> brokers = List.of();
+
+    /** Starts at random, because the clients that a new generation opens would otherwise all ask one broker. */
     private int serverIndex;
 
     MetadataCache(BrokerClient client, BrokerHealth health, List<String> bootstrapAddresses) {
@@ -42,6 +47,7 @@ public final class MetadataCache {
         bootstrapServers = bootstrapAddresses.stream()
                 .map(address -> new Node(-1, Utils.getHost(address), Utils.getPort(address)))
                 .toList();
+        serverIndex = ThreadLocalRandom.current().nextInt(bootstrapServers.size());
     }
 
     /** Returns the server for requests that any broker can answer. */
@@ -100,7 +106,14 @@ public final class MetadataCache {
     }
 
     public MetadataResponse fetchMetadata(Node broker, List<String> topics) {
-        return client.executeCall(broker, MetadataRequest.Builder.forTopicNames(topics, false), MetadataResponse.class);
+        MetadataResponse response = client.executeCall(broker, MetadataRequest.Builder.forTopicNames(topics, false), MetadataResponse.class);
+        health.recordMembers(broker, response.brokers());
+        return response;
+    }
+
+    /** Returns the number of brokers that led {@code partitions} when they were last loaded. */
+    public long countKnownLeaders(Collection<LogPartition> partitions) {
+        return partitions.stream().map(leaders::get).filter(Objects::nonNull).map(PartitionLeader::broker).distinct().count();
     }
 
     /** Returns a loaded leader, or throws a {@link RetriableException} if there is none. */

@@ -17,19 +17,27 @@ public record RetryPolicy(Duration timeout, Duration propagationTimeout) {
     public static final RetryPolicy DEFAULT = new RetryPolicy(Duration.ofSeconds(20), Duration.ofSeconds(5));
 
     private static final Logger LOG = LoggerFactory.getLogger(RetryPolicy.class);
+    private static final long MIN_BACKOFF_MILLIS = 2;
     private static final long MAX_BACKOFF_MILLIS = 100;
 
-    /** Repeats {@code attempt} while it throws {@link RetriableException}, and rethrows the last one at the timeout. */
+    /**
+     * Repeats {@code attempt} while it throws {@link RetriableException}, and rethrows the last one at the timeout. The
+     * timeout restarts after a slow response, of which a client reports only a few per operation.
+     */
     public <T> T callWithRetries(Supplier<T> attempt) {
         Timer timer = Time.SYSTEM.timer(timeout);
         // Counts backoff rather than elapsed time, so that a pause of this process cannot confirm a single stale
         // answer.
         long missingMillis = 0;
-        for (long backoffMillis = 2; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+        for (long backoffMillis = MIN_BACKOFF_MILLIS; ; backoffMillis = Math.min(backoffMillis * 3 / 2, MAX_BACKOFF_MILLIS)) {
             try {
                 return attempt.get();
             } catch (RetriableException e) {
                 timer.update();
+                if (e instanceof SlowResponseException) {
+                    LOG.warn("Retrying with a longer timeout: {}", e.getMessage());
+                    timer.reset(timeout.toMillis());
+                }
                 boolean missing = e instanceof MissingPartitionException;
                 missingMillis = missing ? missingMillis + backoffMillis : 0;
                 if (missing ? missingMillis > propagationTimeout.toMillis() : timer.isExpired()) {

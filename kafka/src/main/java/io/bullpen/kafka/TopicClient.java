@@ -1,0 +1,74 @@
+package io.bullpen.kafka;
+
+import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerClient;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.bullpen.environment.log.TopicDescription;
+
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.apache.kafka.common.requests.DeleteTopicsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.Node;
+
+/** Describes or deletes a topic, on the session's thread. The admin client would also ask a broker that is cut off. */
+record TopicClient(ClientSession session, String topic) {
+    Optional<TopicDescription> describeTopic() {
+        return session.callWithRetries(() -> {
+            Node broker = session.getMetadata().getAnyBroker();
+            var metadata = session.getMetadata().fetchMetadata(broker, List.of(topic)).data().topics().find(topic);
+            if (!checkExistence(metadata.errorCode())) {
+                return Optional.empty();
+            }
+            Map<String, String> settings = readSettings(broker);
+            return Optional.of(new TopicDescription(
+                    metadata.topicId().toString(),
+                    metadata.partitions().size(),
+                    TimestampType.LOG_APPEND_TIME.name.equals(settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG)),
+                    settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "").contains(TopicConfig.CLEANUP_POLICY_COMPACT)));
+        });
+    }
+
+    /** Returns false if the topic does not exist. */
+    boolean deleteTopic() {
+        var request = new DeleteTopicsRequestData()
+                .setTopics(List.of(new DeleteTopicsRequestData.DeleteTopicState().setName(topic)))
+                .setTimeoutMs(BrokerClient.REQUEST_TIMEOUT_MILLIS);
+        return session.callWithRetries(() -> checkExistence(session.callAnyBroker(new DeleteTopicsRequest.Builder(request), DeleteTopicsResponse.class)
+                .data()
+                .responses()
+                .find(topic)
+                .errorCode()));
+    }
+
+    private Map<String, String> readSettings(Node broker) {
+        var resource = new DescribeConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName(topic)
+                .setConfigurationKeys(List.of(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TopicConfig.CLEANUP_POLICY_CONFIG));
+        var request = new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData().setResources(List.of(resource)));
+        var result = session.getClient().executeCall(broker, request, DescribeConfigsResponse.class).data().results().getFirst();
+        Errors.forCode(result.errorCode()).maybeThrow();
+        return result.configs().stream().collect(Collectors.toMap(DescribeConfigsResourceResult::name, DescribeConfigsResourceResult::value));
+    }
+
+    /** Returns false if {@code errorCode} means that the topic is unknown, and throws for any other error. */
+    private static boolean checkExistence(short errorCode) {
+        if (errorCode == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+            return false;
+        }
+        Errors.forCode(errorCode).maybeThrow();
+        return true;
+    }
+}
