@@ -40,6 +40,7 @@ public final class CatalogLog {
     private final NavigableMap<Long, CompletableFuture<Catalog>> waitersByOffset = new TreeMap<>();
     private volatile Catalog catalog = Catalog.EMPTY;
     private long nextOffset;
+    private long lastFetchMillis;
 
     /** The changes that produce catalog version {@code version}. */
     public record Transaction(long version, List<CatalogChange> changes) {}
@@ -71,7 +72,13 @@ public final class CatalogLog {
     public void start() {
         LogReader reader = log.openReader();
         scope.addCloseAction(reader::close);
+        lastFetchMillis = scope.getElapsedMillis();
         fetchRecords(reader);
+    }
+
+    /** Returns true if a fetch has succeeded recently, with or without records. Runs on the thread of the scope. */
+    public boolean isConnected() {
+        return scope.getElapsedMillis() - lastFetchMillis < FETCH_WAIT_MILLIS * 3 / 2;
     }
 
     public Catalog getCatalog() {
@@ -120,6 +127,7 @@ public final class CatalogLog {
         while (fetched.records().advance()) {
             updated = applyRecord(updated, fetched.records(), partialTransaction);
         }
+        lastFetchMillis = scope.getElapsedMillis();
         nextOffset = fetched.nextOffset();
         publishCatalog(updated);
         while (!waitersByOffset.isEmpty() && waitersByOffset.firstKey() <= nextOffset) {

@@ -1,14 +1,10 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
-import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogService;
-import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
-import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.physical.StandingQuery;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,21 +14,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * The compacted partition in which writers commit their positions, and task 0 commits complete checkpoints. It has
- * one key per task and one per dataflow, so its size does not depend on the number of queries or the length of a run.
+ * The partition in which writers commit their positions, and task 0 commits complete checkpoints. It has
+ * one key per task and one per dataflow, so a {@link PositionSnapshot} does not grow with the number of queries.
  */
 public final class PositionLog {
     private static final Json JSON = new Json(Progress.class);
@@ -62,7 +52,7 @@ public final class PositionLog {
 
     public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
         String key = dataflowId + "/" + (progress instanceof WriterProgress writer ? writer.task() : "checkpoint");
-        // Compaction keeps one record per key, and a checkpoint of 1,000 tasks fits one record only when compressed.
+        // A snapshot keeps one record per key, and a checkpoint of 1,000 tasks fits one record only when compressed.
         ByteSlice value = compressValue(JSON.encodeValue(progress));
         return StoredFormat.POSITION.encodeRecords(namespace.getPositionPartition(), key, value);
     }
@@ -74,54 +64,14 @@ public final class PositionLog {
      */
     public static CompletableFuture<Generation.Recovery> readRecovery(
             LogService log, Namespace namespace, int dataflowId, Generation generation, List<QueryEntry> queries) {
-        Map<String, ByteSlice> latestByKey = new TreeMap<>();
-        String keyPrefix = dataflowId + "/";
-        Consumer<RecordCursor> visitor = record -> {
-            String key = decodeKey(record);
-            ByteWriter value = new ByteWriter();
-            if (key.startsWith(keyPrefix) && StoredFormat.POSITION.decodeRecord(record, value)) {
-                latestByKey.put(key, value.toSlice());
-            }
-        };
-        return PartitionScanner.scanAll(log, Runnable::run, namespace.getPositionPartition(), visitor)
-                .thenApply(_ -> {
-                    List<Progress> committed = latestByKey.values().stream()
-                            .map(value -> JSON.decodeValue(decompressValue(value), Progress.class))
-                            .filter(progress -> progress.generation()
-                                    == generation.recovery().generationNumber())
-                            .toList();
-                    return computeRecovery(generation, committed, queries);
-                });
-    }
-
-    /** Returns the keys that have a value, by dataflow ID. */
-    public static CompletableFuture<SortedMap<Integer, List<String>>> listKeys(LogService log, Namespace namespace) {
-        Set<String> keys = new TreeSet<>();
-        Consumer<RecordCursor> visitor = record -> {
-            if (record.getValue() == null) {
-                keys.remove(decodeKey(record));
-            } else {
-                keys.add(decodeKey(record));
-            }
-        };
-        return PartitionScanner.scanAll(log, Runnable::run, namespace.getPositionPartition(), visitor)
-                .thenApply(_ -> keys.stream()
-                        .filter(key -> key.matches("\\d{1,9}/.*"))
-                        .collect(Collectors.groupingBy(
-                                key -> Integer.valueOf(key.substring(0, key.indexOf('/'))),
-                                TreeMap::new,
-                                Collectors.toList())));
-    }
-
-    /** Returns the records that make compaction delete {@code keys}. */
-    public static RecordChunk encodeTombstones(Namespace namespace, List<String> keys) {
-        ByteWriter records = new ByteWriter();
-        keys.forEach(key -> EncodedRecords.appendRecord(records, ByteSlice.ofUtf8(key), null));
-        return new RecordChunk(namespace.getPositionPartition(), records.toSlice());
-    }
-
-    private static String decodeKey(RecordCursor record) {
-        return Objects.requireNonNullElse(record.getKey(), ByteSlice.EMPTY).decodeUtf8();
+        return PositionSnapshot.readSnapshot(log, namespace).thenApply(snapshot -> {
+            List<Progress> committed = snapshot.decodePayloads(dataflowId).stream()
+                    .map(value -> JSON.decodeValue(decompressValue(value), Progress.class))
+                    .filter(progress ->
+                            progress.generation() == generation.recovery().generationNumber())
+                    .toList();
+            return computeRecovery(generation, committed, queries);
+        });
     }
 
     private static Generation.Recovery computeRecovery(

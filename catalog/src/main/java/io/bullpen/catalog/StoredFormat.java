@@ -11,6 +11,7 @@ import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.Locale;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The envelope of everything that Bullpen stores for itself. A value of any size is split into consecutive records of
@@ -52,16 +53,19 @@ public enum StoredFormat {
 
     /** Appends the payload of the current record to {@code value}, and returns true if that completes the value. */
     public boolean decodeRecord(RecordCursor record, ByteWriter value) {
-        ByteSlice bytes = record.getValue();
+        return decodeValue(record.getOffset(), record.getValue(), value);
+    }
+
+    boolean decodeValue(long offset, @Nullable ByteSlice bytes, ByteWriter value) {
         if (bytes == null
                 || bytes.length() < HEADER_BYTES
                 || ByteReader.getInt(bytes.array(), bytes.offset()) != computeChecksum(bytes)) {
-            throw refuseRecord(record, "is corrupt: its checksum does not match");
+            throw refuseRecord(offset, "is corrupt: its checksum does not match");
         }
         int storedVersion = bytes.array()[bytes.offset() + Integer.BYTES];
         if (storedVersion != version) {
             throw refuseRecord(
-                    record,
+                    offset,
                     "has format version %d, but this release reads version %d; upgrade Bullpen"
                             .formatted(storedVersion, version));
         }
@@ -75,10 +79,9 @@ public enum StoredFormat {
         return (int) checksum.getValue();
     }
 
-    private QueryException refuseRecord(RecordCursor record, String problem) {
+    private QueryException refuseRecord(long offset, String problem) {
         return new QueryException(
                 SqlState.DATA_CORRUPTED,
-                "the %s record at offset %d %s"
-                        .formatted(name().toLowerCase(Locale.ROOT), record.getOffset(), problem));
+                "the %s record at offset %d %s".formatted(name().toLowerCase(Locale.ROOT), offset, problem));
     }
 }

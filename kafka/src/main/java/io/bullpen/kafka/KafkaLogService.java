@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import java.util.stream.Gatherers;
-import java.util.function.Function;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -34,11 +32,11 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
@@ -46,13 +44,10 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.config.provider.EnvVarConfigProvider;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.memory.MemoryPool;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 
 /** The {@link LogService} of a Kafka cluster. */
@@ -169,17 +164,21 @@ public final class KafkaLogService implements LogService {
 
     @Override
     public CompletableFuture<Void> deleteTopic(String topic) {
-        return CompletableFuture.allOf(callOnIdleSession("delete topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).deleteTopic()));
+        return CompletableFuture.allOf(callOnIdleSession(
+                "delete topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).deleteTopic()));
     }
 
     @Override
     public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
-        return callOnIdleSession("describe topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).describeTopic());
+        return callOnIdleSession(
+                "describe topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).describeTopic());
     }
 
     @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
-        return callOnIdleSession("list the offsets of topic \"%s\"".formatted(topic), session -> new OffsetLister(session, topic).listRanges());
+        return callOnIdleSession(
+                "list the offsets of topic \"%s\"".formatted(topic),
+                session -> new OffsetLister(session, topic).listRanges());
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import java.util.Set;
-
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -12,6 +10,7 @@ import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.ClientSession;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes each commit as one Kafka transaction. */

@@ -1,18 +1,17 @@
 package io.bullpen.kafka;
 
-import java.util.ArrayList;
-import io.bullpen.kafka.client.BrokerCall;
-import java.util.HashMap;
-import java.util.Objects;
-
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.ClientSession;
 import io.bullpen.kafka.client.PartitionLeader;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -39,7 +38,8 @@ record OffsetLister(ClientSession session, String topic) {
             var starts = listOffsets(session, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
             var ends = listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
             return partitions.stream()
-                    .map(partition -> new OffsetRange(Objects.requireNonNull(starts.get(partition)), Objects.requireNonNull(ends.get(partition))))
+                    .map(partition -> new OffsetRange(
+                            Objects.requireNonNull(starts.get(partition)), Objects.requireNonNull(ends.get(partition))))
                     .toList();
         });
     }
@@ -60,7 +60,8 @@ record OffsetLister(ClientSession session, String topic) {
         List<BrokerCall> calls = new ArrayList<>();
         requests.forEach((broker, topics) -> calls.add(new BrokerCall(
                 broker,
-                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED).setTargetTimes(List.copyOf(topics.values())))));
+                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
+                        .setTargetTimes(List.copyOf(topics.values())))));
         session.getClient().executeCalls(calls);
         Map<LogPartition, Long> offsets = new HashMap<>();
         for (BrokerCall call : calls) {

@@ -1,13 +1,13 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.client.BrokerClient;
-import java.util.stream.Collectors;
+import io.bullpen.kafka.client.ClientSession;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.bullpen.environment.log.TopicDescription;
-
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -20,14 +20,17 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import org.apache.kafka.common.Node;
 
 /** Describes or deletes a topic, on the session's thread. The admin client would also ask a broker that is cut off. */
 record TopicClient(ClientSession session, String topic) {
     Optional<TopicDescription> describeTopic() {
         return session.callWithRetries(() -> {
             Node broker = session.getMetadata().getAnyBroker();
-            var metadata = session.getMetadata().fetchMetadata(broker, List.of(topic)).data().topics().find(topic);
+            var metadata = session.getMetadata()
+                    .fetchMetadata(broker, List.of(topic))
+                    .data()
+                    .topics()
+                    .find(topic);
             if (!checkExistence(metadata.errorCode())) {
                 return Optional.empty();
             }
@@ -36,7 +39,8 @@ record TopicClient(ClientSession session, String topic) {
                     metadata.topicId().toString(),
                     metadata.partitions().size(),
                     TimestampType.LOG_APPEND_TIME.name.equals(settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG)),
-                    settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "").contains(TopicConfig.CLEANUP_POLICY_COMPACT)));
+                    settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
+                            .contains(TopicConfig.CLEANUP_POLICY_COMPACT)));
         });
     }
 
@@ -45,22 +49,30 @@ record TopicClient(ClientSession session, String topic) {
         var request = new DeleteTopicsRequestData()
                 .setTopics(List.of(new DeleteTopicsRequestData.DeleteTopicState().setName(topic)))
                 .setTimeoutMs(BrokerClient.REQUEST_TIMEOUT_MILLIS);
-        return session.callWithRetries(() -> checkExistence(session.callAnyBroker(new DeleteTopicsRequest.Builder(request), DeleteTopicsResponse.class)
-                .data()
-                .responses()
-                .find(topic)
-                .errorCode()));
+        return session.callWithRetries(() -> checkExistence(
+                session.callAnyBroker(new DeleteTopicsRequest.Builder(request), DeleteTopicsResponse.class)
+                        .data()
+                        .responses()
+                        .find(topic)
+                        .errorCode()));
     }
 
     private Map<String, String> readSettings(Node broker) {
         var resource = new DescribeConfigsResource()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName(topic)
-                .setConfigurationKeys(List.of(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TopicConfig.CLEANUP_POLICY_CONFIG));
-        var request = new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData().setResources(List.of(resource)));
-        var result = session.getClient().executeCall(broker, request, DescribeConfigsResponse.class).data().results().getFirst();
+                .setConfigurationKeys(
+                        List.of(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TopicConfig.CLEANUP_POLICY_CONFIG));
+        var request =
+                new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData().setResources(List.of(resource)));
+        var result = session.getClient()
+                .executeCall(broker, request, DescribeConfigsResponse.class)
+                .data()
+                .results()
+                .getFirst();
         Errors.forCode(result.errorCode()).maybeThrow();
-        return result.configs().stream().collect(Collectors.toMap(DescribeConfigsResourceResult::name, DescribeConfigsResourceResult::value));
+        return result.configs().stream()
+                .collect(Collectors.toMap(DescribeConfigsResourceResult::name, DescribeConfigsResourceResult::value));
     }
 
     /** Returns false if {@code errorCode} means that the topic is unknown, and throws for any other error. */

@@ -1,37 +1,28 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.environment.log.LogPartition;
-
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
-import org.apache.kafka.common.requests.CreateTopicsRequest;
-import org.apache.kafka.common.requests.CreateTopicsResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.errors.RetriableException;
+import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.ClientSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MetadataCache;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
-import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.CreateTopicsResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Creates topics and waits until they are usable. Calls that arrive during one request share the next. */
@@ -54,8 +45,12 @@ final class TopicCreator {
     }
 
     CompletableFuture<Void> createTopic(String name, int partitionCount, Map<String, String> settings) {
-        CreatableTopic topic = new CreatableTopic().setName(name).setNumPartitions(partitionCount).setReplicationFactor(CreateTopicsRequest.NO_REPLICATION_FACTOR);
-        settings.forEach((key, value) -> topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
+        CreatableTopic topic = new CreatableTopic()
+                .setName(name)
+                .setNumPartitions(partitionCount)
+                .setReplicationFactor(CreateTopicsRequest.NO_REPLICATION_FACTOR);
+        settings.forEach((key, value) ->
+                topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
         Creation creation = new Creation(topic, new CompletableFuture<>());
         queue.add(creation);
         return session.submitOperation("create a topic", () -> {
@@ -88,7 +83,9 @@ final class TopicCreator {
                 request.topics().add(creation.topic().duplicate());
             }
         }
-        var outcomes = session.callAnyBroker(new CreateTopicsRequest.Builder(request), CreateTopicsResponse.class).data().topics();
+        var outcomes = session.callAnyBroker(new CreateTopicsRequest.Builder(request), CreateTopicsResponse.class)
+                .data()
+                .topics();
         for (Creation creation : creations) {
             var outcome = outcomes.find(creation.topic().name());
             Errors error = Errors.forCode(outcome.errorCode());

@@ -1,27 +1,26 @@
 package io.bullpen.kafka;
 
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.kafka.batch.ProducerIdentity;
+import io.bullpen.kafka.client.ClientSession;
 import java.util.Collection;
 import java.util.HashMap;
-import io.bullpen.environment.log.LogPartition;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
-import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
-import io.bullpen.environment.log.LogException;
-import io.bullpen.environment.log.LogException.Reason;
-import io.bullpen.kafka.batch.ProducerIdentity;
-import io.bullpen.kafka.client.ClientSession;
-import java.util.List;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -42,7 +41,8 @@ final class TransactionCoordinatorClient {
     private static final int REQUIRED_TRANSACTION_VERSION = 2;
 
     /** After these errors no partition has been added. The produce request then reports which one is the cause. */
-    private static final Set<Errors> PARTITION_ERRORS = Set.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED, Errors.OPERATION_NOT_ATTEMPTED);
+    private static final Set<Errors> PARTITION_ERRORS = Set.of(
+            Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED, Errors.OPERATION_NOT_ATTEMPTED);
 
     private final ClientSession session;
     private final @Nullable String transactionalId;
@@ -64,7 +64,9 @@ final class TransactionCoordinatorClient {
                 .setKeyType(CoordinatorType.TRANSACTION.id())
                 .setCoordinatorKeys(transactionalIds);
         Map<String, Node> coordinators = new HashMap<>();
-        for (var found : session.callAnyBroker(new FindCoordinatorRequest.Builder(request), FindCoordinatorResponse.class).coordinators()) {
+        for (var found : session.callAnyBroker(
+                        new FindCoordinatorRequest.Builder(request), FindCoordinatorResponse.class)
+                .coordinators()) {
             Errors.forCode(found.errorCode()).maybeThrow();
             coordinators.put(found.key(), new Node(found.nodeId(), found.host(), found.port()));
         }
@@ -91,7 +93,9 @@ final class TransactionCoordinatorClient {
      * own partitions, and the coordinator writes those additions one after another.
      */
     void addPartitions(ProducerIdentity producer, Collection<LogPartition> partitions) {
-        List<TopicPartition> added = partitions.stream().map(partition -> new TopicPartition(partition.topic(), partition.index())).toList();
+        List<TopicPartition> added = partitions.stream()
+                .map(partition -> new TopicPartition(partition.topic(), partition.index()))
+                .toList();
         var _ = callCoordinator(
                 AddPartitionsToTxnRequest.Builder.forClient(transactionalId, producer.id(), producer.epoch(), added),
                 AddPartitionsToTxnResponse.class);
@@ -127,7 +131,9 @@ final class TransactionCoordinatorClient {
             if (response.errorCounts().containsKey(Errors.CONCURRENT_TRANSACTIONS)) {
                 coordinator = broker;
             }
-            response.errorCounts().keySet().stream().filter(error -> !PARTITION_ERRORS.contains(error)).forEach(Errors::maybeThrow);
+            response.errorCounts().keySet().stream()
+                    .filter(error -> !PARTITION_ERRORS.contains(error))
+                    .forEach(Errors::maybeThrow);
             coordinator = broker;
             return response;
         });
@@ -136,6 +142,7 @@ final class TransactionCoordinatorClient {
     private Node findCoordinator() {
         return transactionalId == null
                 ? session.getMetadata().getAnyBroker()
-                : Objects.requireNonNull(findCoordinators(session, List.of(transactionalId)).get(transactionalId));
+                : Objects.requireNonNull(
+                        findCoordinators(session, List.of(transactionalId)).get(transactionalId));
     }
 }

@@ -1,15 +1,14 @@
 package io.bullpen.kafka;
 
+import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.ClientSession;
 import java.util.ArrayList;
-import io.bullpen.kafka.client.BrokerCall;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 
@@ -25,7 +24,11 @@ record WriterFencer(ClientSession session) {
         Map<String, BrokerCall> callsById = new LinkedHashMap<>();
         var coordinators = TransactionCoordinatorClient.findCoordinators(session, List.copyOf(pendingIds));
         for (String id : pendingIds) {
-            callsById.put(id, new BrokerCall(Objects.requireNonNull(coordinators.get(id)), TransactionCoordinatorClient.buildInitRequest(id)));
+            callsById.put(
+                    id,
+                    new BrokerCall(
+                            Objects.requireNonNull(coordinators.get(id)),
+                            TransactionCoordinatorClient.buildInitRequest(id)));
         }
         session.getClient().executeCalls(List.copyOf(callsById.values()));
         List<RetriableException> failures = new ArrayList<>();

@@ -1,17 +1,14 @@
 package io.bullpen.kafka;
 
-import java.time.Duration;
-import io.bullpen.kafka.client.RetryPolicy;
-
-import org.apache.kafka.common.utils.Time;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.kafka.client.RetryPolicy;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +19,10 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Time;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Broker 0 is cut off from the others, and does not know that broker 1 now leads a longer log. Clients start at 0. */
 class DeposedLeaderTest {
@@ -88,12 +87,17 @@ class DeposedLeaderTest {
         outdatedFetchDelay = Duration.ofMillis(500);
         try (var service = openService(Duration.ofMillis(300), new RetryPolicy(Duration.ofMillis(250), Duration.ZERO));
                 LogReader reader = service.openReader()) {
-            assertThat(reader.fetch(List.of(new PartitionFetch(PARTITION, null, OUTDATED_END, 1024)), 0).join()).hasSize(1);
+            assertThat(reader.fetch(List.of(new PartitionFetch(PARTITION, null, OUTDATED_END, 1024)), 0)
+                            .join())
+                    .hasSize(1);
         }
     }
 
     private KafkaLogService openService(Duration requestTimeout, RetryPolicy retryPolicy) {
-        return new KafkaLogService("127.0.0.1:" + brokers.getFirst().getPort(), Map.of("request.timeout.ms", Long.toString(requestTimeout.toMillis())), retryPolicy);
+        return new KafkaLogService(
+                "127.0.0.1:" + brokers.getFirst().getPort(),
+                Map.of("request.timeout.ms", Long.toString(requestTimeout.toMillis())),
+                retryPolicy);
     }
 
     private long fetchEndOffset(long offset, int waitMillis) {

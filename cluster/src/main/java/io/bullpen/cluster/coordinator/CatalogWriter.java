@@ -38,6 +38,10 @@ final class CatalogWriter {
         return catalogLog.getCatalog();
     }
 
+    boolean isConnected() {
+        return catalogLog.isConnected();
+    }
+
     /** Records one transaction. The caller waits for it before it appends another. */
     CompletableFuture<Catalog> appendChanges(List<CatalogChange> changes) {
         CatalogLog.Transaction transaction =

@@ -139,7 +139,12 @@ final class GenerationManager {
                 return dataflow.withError(failure.message());
             }
         }
-        membership.countFailure(membership.findMostInvolved(failures));
+        String workerId = membership.findMostInvolved(failures);
+        if (membership.hasBrokenLink(failures)) {
+            membership.countLinkFailure(workerId);
+        } else {
+            membership.countFailure(workerId);
+        }
         return dataflow;
     }
 

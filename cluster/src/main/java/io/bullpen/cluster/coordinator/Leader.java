@@ -79,7 +79,7 @@ final class Leader {
 
     void onMessage(NodeMessage message) {
         if (message instanceof NodeMessage.Heartbeat heartbeat) {
-            membership.onHeartbeat(heartbeat, writer.getCatalog().version());
+            membership.onHeartbeat(heartbeat, writer.getCatalog().version(), writer.isConnected());
         } else if (message instanceof NodeMessage.HoldReply reply && currentHold != null) {
             currentHold.onReply(reply);
         } else if (message instanceof NodeMessage.ReaderSample sample) {

@@ -25,7 +25,10 @@ final class Membership {
     /** One false suspicion restarts every task, and both the chance of one and a worker's links grow with the cluster. */
     private static final int FAILURE_TIMEOUT_MILLIS_PER_WORKER = 20;
 
-    private static final int FAILURE_TIMEOUTS_PER_CATALOG_LAG = 5;
+    /** A worker fails if it cannot read the catalog for this long while the leader can. */
+    private static final int CATALOG_TIMEOUT_MILLIS = 4000;
+
+    private static final int CATALOG_TIMEOUT_MILLIS_PER_WORKER = 100;
     private static final int FIRST_EXCLUSION_MILLIS = 4000;
     private static final int MAX_EXCLUSION_DOUBLINGS = 6;
     private static final int FAILURE_MEMORY_MILLIS = 30_000;
@@ -56,7 +59,7 @@ final class Membership {
         lastJoinMillis = startMillis;
     }
 
-    void onHeartbeat(NodeMessage.Heartbeat heartbeat, long catalogVersion) {
+    void onHeartbeat(NodeMessage.Heartbeat heartbeat, long catalogVersion, boolean leaderConnectedToLog) {
         long nowMillis = clock.getElapsedMillis();
         boolean known = members.containsKey(heartbeat.worker().id());
         Member member = members.computeIfAbsent(heartbeat.worker().id(), _ -> new Member(heartbeat));
@@ -64,7 +67,9 @@ final class Membership {
         if (joined) {
             lastJoinMillis = nowMillis;
         }
-        if (joined || heartbeat.catalogVersion() >= Math.min(catalogVersion, member.heartbeat.catalogVersion() + 1)) {
+        boolean advanced = heartbeat.catalogVersion() > member.heartbeat.catalogVersion();
+        boolean current = heartbeat.catalogVersion() >= catalogVersion && heartbeat.connectedToLog();
+        if (joined || advanced || current || !leaderConnectedToLog) {
             member.catalogProgressMillis = nowMillis;
         }
         member.heartbeat = heartbeat;
@@ -136,15 +141,32 @@ final class Membership {
         return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 
+    /** Returns true if a worker that {@code failures} report as unreachable still sends heartbeats. */
+    boolean hasBrokenLink(SortedMap<String, NodeMessage.GenerationFailure> failures) {
+        return failures.values().stream()
+                .flatMap(this::streamUnreachable)
+                .anyMatch(peer -> getState(peer) == ClusterStatus.State.ACTIVE);
+    }
+
     void countFailure(String workerId) {
+        countFailure(workerId, 1);
+    }
+
+    /** Excludes the worker at once, because a generation on the same workers would wait for the same link to time out. */
+    void countLinkFailure(String workerId) {
+        countFailure(workerId, 2);
+    }
+
+    private void countFailure(String workerId, int minFailureCount) {
         Member member = members.get(workerId);
         long nowMillis = clock.getElapsedMillis();
         // Several dataflows report the same incident at about the same time.
         if (member == null || nowMillis < member.excludedUntilMillis + CONFIRMATION_MILLIS) {
             return;
         }
-        member.failureCount =
-                nowMillis > member.excludedUntilMillis + FAILURE_MEMORY_MILLIS ? 1 : member.failureCount + 1;
+        member.failureCount = nowMillis > member.excludedUntilMillis + FAILURE_MEMORY_MILLIS
+                ? minFailureCount
+                : member.failureCount + 1;
         int doublings = Math.min(member.failureCount - 2, MAX_EXCLUSION_DOUBLINGS);
         member.excludedUntilMillis = nowMillis + (doublings < 0 ? 0 : (long) FIRST_EXCLUSION_MILLIS << doublings);
     }
@@ -184,9 +206,9 @@ final class Membership {
 
     private ClusterStatus.State getState(Member member) {
         long nowMillis = clock.getElapsedMillis();
-        if (nowMillis > member.deadlineMillis
-                || nowMillis
-                        > member.catalogProgressMillis + FAILURE_TIMEOUTS_PER_CATALOG_LAG * computeTimeoutMillis()) {
+        long catalogTimeoutMillis =
+                Math.max(CATALOG_TIMEOUT_MILLIS, members.size() * CATALOG_TIMEOUT_MILLIS_PER_WORKER);
+        if (nowMillis > member.deadlineMillis || nowMillis > member.catalogProgressMillis + catalogTimeoutMillis) {
             return ClusterStatus.State.FAILED;
         }
         if (member.heartbeat.draining()) {

@@ -2,76 +2,94 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.PositionSnapshot;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
-import java.util.List;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordChunk;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Deletes the checkpoint topics and the position records of dataflows that no recovery can read again. */
+/** Keeps the position topic short, and deletes the storage of dataflows that no recovery can read again. */
 final class StorageCollector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageCollector.class);
     private static final int POLL_MILLIS = 1000;
 
-    private final NodeEnvironment environment;
+    /** The position topic is truncated when it spans this many offsets, plus the next constant for each key. */
+    private static final int MIN_OFFSET_COUNT = 500;
+
+    private static final int OFFSETS_PER_KEY = 50;
+
+    private final LogService log;
+    private final Namespace namespace;
     private final CatalogWriter writer;
     private final Scope term;
 
     /** The dataflows that this leader has seen, and whose storage it has not deleted. */
     private final Set<Integer> knownIds = new TreeSet<>();
 
-    private boolean collectedOnce;
+    /** Zero at first, so that a new leader deletes what its predecessor has left. */
+    private long maxOffsetCount;
 
     StorageCollector(NodeEnvironment environment, CatalogWriter writer, Scope term) {
-        this.environment = environment;
+        log = environment.log();
+        namespace = environment.namespace();
         this.writer = writer;
         this.term = term;
     }
 
     void start() {
-        term.repeatWithDelay(POLL_MILLIS, this::collectStorage);
+        term.repeatWithDelay(
+                POLL_MILLIS,
+                () -> log.listOffsets(namespace.getPositionPartition().topic())
+                        .thenComposeAsync(offsets -> collectStorage(offsets.getFirst()), term)
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                LOGGER.warn("Cannot delete old positions or checkpoints yet: {}", failure.getMessage());
+                            }
+                        }));
     }
 
-    /** The keys of the position topic show what an earlier leader has left, so they are deleted last. */
-    private CompletableFuture<?> collectStorage() {
+    private CompletableFuture<Void> collectStorage(OffsetRange positionOffsets) {
         Catalog catalog = writer.getCatalog();
         Set<Integer> usedIds = new TreeSet<>(catalog.dataflows().keySet());
         catalog.dataflows()
                 .values()
                 .forEach(dataflow -> dataflow.merges().forEach(merge -> usedIds.add(merge.sourceId())));
         knownIds.addAll(usedIds);
-        if (collectedOnce && usedIds.containsAll(knownIds)) {
+        if (usedIds.containsAll(knownIds) && positionOffsets.end() - positionOffsets.start() <= maxOffsetCount) {
             return CompletableFuture.allOf();
         }
-        return PositionLog.listKeys(environment.log(), environment.namespace())
+        return PositionSnapshot.readSnapshot(log, namespace)
                 .thenComposeAsync(
-                        keysByDataflow -> {
-                            knownIds.forEach(id -> keysByDataflow.putIfAbsent(id, List.of()));
-                            keysByDataflow.keySet().removeIf(id -> usedIds.contains(id) || id >= catalog.nextId());
-                            return deleteStorage(keysByDataflow);
+                        snapshot -> {
+                            Set<Integer> unusedIds = new TreeSet<>(knownIds);
+                            unusedIds.addAll(snapshot.listKeys().keySet());
+                            unusedIds.removeIf(id -> usedIds.contains(id) || id >= catalog.nextId());
+                            return deleteStorage(snapshot, unusedIds);
                         },
                         term);
     }
 
-    private CompletableFuture<Void> deleteStorage(SortedMap<Integer, List<String>> keysByDataflow) {
-        Namespace namespace = environment.namespace();
-        List<String> keys =
-                keysByDataflow.values().stream().flatMap(List::stream).toList();
-        return Futures.collectAll(keysByDataflow.keySet().stream()
-                        .map(id -> environment.log().deleteTopic(namespace.getCheckpointTopic(id)))
+    /** The keys of the position topic show what an earlier leader has left, so they are deleted last. */
+    private CompletableFuture<Void> deleteStorage(PositionSnapshot snapshot, Set<Integer> unusedIds) {
+        RecordChunk copies = snapshot.encodeCopies(unusedIds);
+        return Futures.collectAll(unusedIds.stream()
+                        .map(id -> log.deleteTopic(namespace.getCheckpointTopic(id)))
                         .toList())
                 .thenComposeAsync(
-                        _ -> keys.isEmpty()
-                                ? CompletableFuture.allOf()
-                                : writer.commitChunk(PositionLog.encodeTombstones(namespace, keys)),
+                        _ -> copies.records().length() == 0 ? CompletableFuture.allOf() : writer.commitChunk(copies),
                         term)
+                .thenCompose(_ -> log.deleteRecords(copies.partition(), snapshot.getEndOffset()))
                 .thenRunAsync(
                         () -> {
-                            knownIds.removeAll(keysByDataflow.keySet());
-                            collectedOnce = true;
+                            knownIds.removeAll(unusedIds);
+                            maxOffsetCount = MIN_OFFSET_COUNT + (long) OFFSETS_PER_KEY * snapshot.getKeyCount();
                         },
                         term);
     }

@@ -16,12 +16,14 @@ public sealed interface NodeMessage {
     /**
      * Tells the leader that a worker is alive, and what it runs.
      *
+     * @param connectedToLog true if a fetch of the catalog has succeeded recently
      * @param draining true if the worker wants to exit once it has no task
      * @param failures the active generations in which a task of this worker has failed
      */
     record Heartbeat(
             WorkerIdentity worker,
             long catalogVersion,
+            boolean connectedToLog,
             boolean draining,
             List<TaskStatus> tasks,
             List<GenerationFailure> failures)

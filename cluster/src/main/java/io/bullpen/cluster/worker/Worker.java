@@ -214,7 +214,12 @@ public final class Worker implements AutoCloseable {
             environment.sendMessage(
                     leader.address(),
                     new NodeMessage.Heartbeat(
-                            identity, catalog.version(), draining, statuses, List.copyOf(failuresByDataflow.values())));
+                            identity,
+                            catalog.version(),
+                            catalogLog.isConnected(),
+                            draining,
+                            statuses,
+                            List.copyOf(failuresByDataflow.values())));
         }
     }
 

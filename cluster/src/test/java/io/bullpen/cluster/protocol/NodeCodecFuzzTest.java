@@ -33,6 +33,7 @@ class NodeCodecFuzzTest {
                 new NodeMessage.Heartbeat(
                         new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),
                         9,
+                        true,
                         false,
                         List.of(),
                         List.of(new NodeMessage.GenerationFailure(1, 2, "failed", false, List.of("peer:3")))));

@@ -111,7 +111,8 @@ public final class CheckpointStore {
                 StoredFormat.CHECKPOINT.decodeRecord(record, state);
             }
         };
-        return PartitionScanner.scanRange(context.host().getLog(), Runnable::run, partition, file.offsets(), visitor)
+        return PartitionScanner.scanRange(
+                        context.host().getLog(), Runnable::run, partition, file.offsets(), file.byteCount(), visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
                 .thenApply(_ -> {

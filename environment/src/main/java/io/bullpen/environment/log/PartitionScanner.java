@@ -7,12 +7,14 @@ import java.util.function.Consumer;
 
 /** Reads a fixed range of one partition. It waits for open transactions in the range to end. */
 public final class PartitionScanner {
-    private static final int FETCH_BYTES = 8 << 20;
+    private static final int MAX_FETCH_BYTES = 8 << 20;
+    private static final int FRAMING_BYTES = 4 << 10;
     private static final int FETCH_WAIT_MILLIS = 100;
 
     private final LogReader reader;
     private final LogPartition partition;
     private final long endOffset;
+    private final int fetchBytes;
     private final Consumer<RecordCursor> visitor;
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final Executor executor;
@@ -22,11 +24,13 @@ public final class PartitionScanner {
             Executor executor,
             LogPartition partition,
             long endOffset,
+            int fetchBytes,
             Consumer<RecordCursor> visitor) {
         this.reader = reader;
         this.executor = executor;
         this.partition = partition;
         this.endOffset = endOffset;
+        this.fetchBytes = fetchBytes;
         this.visitor = visitor;
     }
 
@@ -37,8 +41,23 @@ public final class PartitionScanner {
             LogPartition partition,
             OffsetRange range,
             Consumer<RecordCursor> visitor) {
+        return scanRange(log, executor, partition, range, MAX_FETCH_BYTES, visitor);
+    }
+
+    /**
+     * Scans a range of about {@code expectedBytes}. A fetch has no end offset, so without that size a broker would also
+     * send megabytes of the records that follow a short range.
+     */
+    public static CompletableFuture<Void> scanRange(
+            LogService log,
+            Executor executor,
+            LogPartition partition,
+            OffsetRange range,
+            long expectedBytes,
+            Consumer<RecordCursor> visitor) {
         LogReader reader = log.openReader();
-        PartitionScanner scanner = new PartitionScanner(reader, executor, partition, range.end(), visitor);
+        int fetchBytes = Math.clamp(expectedBytes + FRAMING_BYTES, 1, MAX_FETCH_BYTES);
+        PartitionScanner scanner = new PartitionScanner(reader, executor, partition, range.end(), fetchBytes, visitor);
         scanner.fetchFrom(range.start());
         return scanner.result.whenComplete((_, _) -> reader.close());
     }
@@ -55,7 +74,7 @@ public final class PartitionScanner {
             result.complete(null);
             return;
         }
-        var _ = reader.fetch(List.of(new PartitionFetch(partition, null, offset, FETCH_BYTES)), FETCH_WAIT_MILLIS)
+        var _ = reader.fetch(List.of(new PartitionFetch(partition, null, offset, fetchBytes)), FETCH_WAIT_MILLIS)
                 .thenAcceptAsync(results -> visitRecords(results.getFirst()), executor)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {

@@ -1,13 +1,9 @@
 package io.bullpen.faults.audit;
 
-import io.bullpen.faults.history.CatalogHistory;
-import java.util.Collections;
-
-import java.time.ZoneOffset;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.faults.history.CatalogHistory;
 import io.bullpen.faults.history.StatementClient;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.verification.OutputVerifier;
@@ -16,7 +12,10 @@ import io.bullpen.reference.verification.VerificationReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,7 +74,8 @@ public final class PromiseAudit {
                 .formatted(
                         run.episodes().size() - 1,
                         history.planVersions().stream()
-                                .filter(version -> !version.choices().keySplits().isEmpty())
+                                .filter(version ->
+                                        !version.choices().keySplits().isEmpty())
                                 .count(),
                         history.advanceMillis().values().stream()
                                 .filter(timeMillis -> timeMillis < run.endMillis())
@@ -96,14 +96,16 @@ public final class PromiseAudit {
         for (ResultTimeline.Delay delay : results.listLongestDelays()) {
             lines.add(formatEvent(
                     delay.finalityMillis(),
-                    "%6d ms %s %s".formatted(delay.latencyMillis(), delay.healthy() ? "healthy" : "fault", delay.topic())));
+                    "%6d ms %s %s"
+                            .formatted(delay.latencyMillis(), delay.healthy() ? "healthy" : "fault", delay.topic())));
         }
         Collections.sort(lines);
         return lines;
     }
 
     private static String formatEvent(long timeMillis, String description) {
-        return "%1$tFT%1$tT.%1$tLZ %2$s".formatted(Instant.ofEpochMilli(timeMillis).atOffset(ZoneOffset.UTC), description);
+        return "%1$tFT%1$tT.%1$tLZ %2$s"
+                .formatted(Instant.ofEpochMilli(timeMillis).atOffset(ZoneOffset.UTC), description);
     }
 
     private Finding checkExactlyOnce() {
@@ -183,7 +185,8 @@ public final class PromiseAudit {
                                 latency.getTotalCount()),
                 kept || ignoreLatency
                         ? List.of()
-                        : List.of("the limit is %d ms; see timeline.txt".formatted(ResultTimeline.LATENCY_LIMIT_MILLIS)));
+                        : List.of(
+                                "the limit is %d ms; see timeline.txt".formatted(ResultTimeline.LATENCY_LIMIT_MILLIS)));
     }
 
     private Finding checkStatements() {

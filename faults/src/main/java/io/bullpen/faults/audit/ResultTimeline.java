@@ -1,7 +1,5 @@
 package io.bullpen.faults.audit;
 
-import java.util.Collection;
-
 import io.bullpen.benchmark.ResultTimeReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.faults.history.PartitionHistory;
@@ -9,6 +7,7 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.store.CommittedRecord;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

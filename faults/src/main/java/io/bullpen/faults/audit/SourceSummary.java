@@ -1,21 +1,20 @@
 package io.bullpen.faults.audit;
 
-import java.util.ArrayDeque;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
 import io.bullpen.catalog.SourcePoint;
-
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.faults.history.Acknowledgements;
 import io.bullpen.faults.history.PartitionHistory;
 import io.bullpen.reference.source.PartitionClassifier;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.store.CommittedRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 
 /** Classifies the recorded source, and derives when its table watermark reached each event time. */
 final class SourceSummary {

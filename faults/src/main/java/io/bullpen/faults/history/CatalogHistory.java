@@ -1,23 +1,22 @@
 package io.bullpen.faults.history;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import io.bullpen.environment.log.PartitionScanner;
-import io.bullpen.catalog.PlanEntry;
-import io.bullpen.catalog.SourcePoint;
-
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PlanEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.PartitionScanner;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,7 +30,11 @@ import java.util.stream.Collectors;
  * @param advanceMillis when each watermark advance was written, which is before it took effect
  * @param planVersions the plan versions of all dataflows
  */
-public record CatalogHistory(Catalog catalog, Set<String> referenceValues, Map<SourcePoint, Long> advanceMillis, Set<PlanEntry.Version> planVersions) {
+public record CatalogHistory(
+        Catalog catalog,
+        Set<String> referenceValues,
+        Map<SourcePoint, Long> advanceMillis,
+        Set<PlanEntry.Version> planVersions) {
     public static CatalogHistory readHistory(LogService log) {
         SortedMap<Integer, QueryEntry> queries = new TreeMap<>();
         Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -46,7 +49,9 @@ public record CatalogHistory(Catalog catalog, Set<String> referenceValues, Map<S
                     version.streams().values().stream()
                             .flatMap(stream -> stream.advances().stream())
                             .forEach(advance -> advanceMillis.putIfAbsent(advance, writeMillis));
-                    version.dataflows().keySet().forEach(id -> planVersions.add(version.getPlan(id).getLatest()));
+                    version.dataflows()
+                            .keySet()
+                            .forEach(id -> planVersions.add(version.getPlan(id).getLatest()));
                 })
                 .join();
         Set<String> values = changes.stream()
@@ -60,7 +65,8 @@ public record CatalogHistory(Catalog catalog, Set<String> referenceValues, Map<S
     private static Map<Long, Long> readWriteTimes(LogService log) {
         Map<Long, Long> millisByVersion = new HashMap<>();
         PartitionScanner.scanAll(log, Runnable::run, Namespace.DEFAULT.getCatalogPartition(), record -> {
-                    long version = Long.parseLong(Objects.requireNonNull(record.getKey()).decodeUtf8());
+                    long version = Long.parseLong(
+                            Objects.requireNonNull(record.getKey()).decodeUtf8());
                     millisByVersion.putIfAbsent(version, record.getTimestampMillis());
                 })
                 .join();

@@ -7,6 +7,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.PositionSnapshot;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogPartition;
@@ -36,7 +37,9 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(getCatalog().isActive(primaryId, 1)).isTrue();
         assertThat(log.listOffsets(Namespace.DEFAULT.getCheckpointTopic(catchUpId)))
                 .isEmpty();
-        assertThat(simulator.awaitResult(PositionLog.listKeys(client, Namespace.DEFAULT)))
+        assertThat(simulator
+                        .awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT))
+                        .listKeys())
                 .containsOnlyKeys(primaryId);
         assertOutputEqualsReference();
     }

@@ -7,6 +7,7 @@ import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.PositionSnapshot;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
@@ -16,6 +17,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.simulation.SimulatedLog;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,9 +174,42 @@ class StorageFaultTest extends ClusterFixture {
         runFeed(60_000);
 
         assertThat(countRecords(CHECKPOINT_TOPIC)).isBetween(2, stateFileCount + 2);
-
-        assertThat(simulator.awaitResult(PositionLog.listKeys(client, Namespace.DEFAULT)))
+        assertThat(simulator
+                        .awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT))
+                        .listKeys())
                 .isEqualTo(Map.of(DATAFLOW_ID, List.of("2/0", "2/1", "2/checkpoint")));
+        OffsetRange positions = simulator
+                .awaitResult(client.listOffsets(
+                        Namespace.DEFAULT.getPositionPartition().topic()))
+                .getFirst();
+        assertThat(positions.start()).isGreaterThan(500);
+        assertThat(positions.end() - positions.start()).isLessThan(700);
+    }
+
+    @Test
+    void prefersAPositionToALaterCopyOfAnOlderOne() {
+        PositionSnapshot outdated = simulator.awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT));
+        runFeed(2000);
+        cluster.getProcess("worker").kill();
+        simulator.awaitResult(client.openWriter("test")
+                .thenCompose(writer -> writer.commit(List.of(outdated.encodeCopies(Set.of())))));
+        cluster.restartNode("worker");
+        runFeed(10_000);
+
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void recoversFromCopiedPositions() {
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        PositionSnapshot snapshot = simulator.awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT));
+        simulator.awaitResult(client.openWriter("test")
+                .thenCompose(writer -> writer.commit(List.of(snapshot.encodeCopies(Set.of())))));
+        simulator.awaitResult(client.deleteRecords(Namespace.DEFAULT.getPositionPartition(), snapshot.getEndOffset()));
+        cluster.listNodes().forEach(cluster::restartNode);
+        runFeed(10_000);
+
+        assertOutputEqualsReference();
     }
 
     /** Expects that the query commits nothing more, reports the cause, and can be dropped. */

@@ -61,7 +61,8 @@ public final class BrokerCall {
         if (outcome.hasResponse()) {
             response = outcome.responseBody();
         } else if (outcome.wasTimedOut() && canWaitLonger) {
-            failure = new SlowResponseException("the Kafka broker at %s did not answer within %d ms".formatted(getAddress(), outcome.requestLatencyMs()));
+            failure = new SlowResponseException("the Kafka broker at %s did not answer within %d ms"
+                    .formatted(getAddress(), outcome.requestLatencyMs()));
         } else {
             onFailure(outcome.versionMismatch());
         }

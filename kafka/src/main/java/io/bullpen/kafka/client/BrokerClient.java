@@ -175,7 +175,8 @@ public final class BrokerClient implements AutoCloseable {
                                 call.getRequest(),
                                 now,
                                 true,
-firstTimeoutMillis << timeoutDoublingCount, outcome -> call.onResponse(outcome, timeoutDoublingCount < MAX_TIMEOUT_DOUBLINGS)),
+                                firstTimeoutMillis << timeoutDoublingCount,
+                                outcome -> call.onResponse(outcome, timeoutDoublingCount < MAX_TIMEOUT_DOUBLINGS)),
                         now);
             } else if (network.connectionFailed(connection)) {
                 calls.remove().onFailure(network.authenticationException(connection));

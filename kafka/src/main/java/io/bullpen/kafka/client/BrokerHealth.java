@@ -1,13 +1,13 @@
 package io.bullpen.kafka.client;
 
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -15,7 +15,6 @@ import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What the clients of a process have learned about the brokers. Any thread may call it.
@@ -94,7 +93,10 @@ public final class BrokerHealth {
         try (BrokerClient client = new BrokerClient(configuration, new BrokerHealth(configuration), MemoryPool.NONE)) {
             while (Time.SYSTEM.hiResClockMs() < probeEndMillis) {
                 var request = MetadataRequest.Builder.forTopicNames(List.of(), false);
-                recordMembers(broker, client.executeCall(broker, request, MetadataResponse.class).brokers());
+                recordMembers(
+                        broker,
+                        client.executeCall(broker, request, MetadataResponse.class)
+                                .brokers());
                 Time.SYSTEM.sleep(PROBE_INTERVAL_MILLIS);
             }
         } catch (KafkaException _) {
@@ -118,7 +120,9 @@ public final class BrokerHealth {
     private boolean isOmittedByMajority(String address) {
         Map<String, Set<String>> reports = new HashMap<>(membersByReporter);
         reports.remove(address);
-        long omissionCount = reports.values().stream().filter(members -> !members.contains(address)).count();
+        long omissionCount = reports.values().stream()
+                .filter(members -> !members.contains(address))
+                .count();
         return omissionCount >= MIN_OMISSION_COUNT && 2 * omissionCount > reports.size();
     }
 }

@@ -1,8 +1,5 @@
 package io.bullpen.kafka.client;
 
-import java.util.Objects;
-
-import java.util.concurrent.ThreadLocalRandom;
 import io.bullpen.environment.log.LogPartition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,14 +105,20 @@ public final class MetadataCache {
     }
 
     public MetadataResponse fetchMetadata(Node broker, List<String> topics) {
-        MetadataResponse response = client.executeCall(broker, MetadataRequest.Builder.forTopicNames(topics, false), MetadataResponse.class);
+        MetadataResponse response = client.executeCall(
+                broker, MetadataRequest.Builder.forTopicNames(topics, false), MetadataResponse.class);
         health.recordMembers(broker, response.brokers());
         return response;
     }
 
     /** Returns the number of brokers that led {@code partitions} when they were last loaded. */
     public long countKnownLeaders(Collection<LogPartition> partitions) {
-        return partitions.stream().map(leaders::get).filter(Objects::nonNull).map(PartitionLeader::broker).distinct().count();
+        return partitions.stream()
+                .map(leaders::get)
+                .filter(Objects::nonNull)
+                .map(PartitionLeader::broker)
+                .distinct()
+                .count();
     }
 
     /** Returns a loaded leader, or throws a {@link RetriableException} if there is none. */

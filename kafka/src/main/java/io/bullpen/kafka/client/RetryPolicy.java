@@ -29,7 +29,9 @@ public record RetryPolicy(Duration timeout, Duration propagationTimeout) {
         // Counts backoff rather than elapsed time, so that a pause of this process cannot confirm a single stale
         // answer.
         long missingMillis = 0;
-        for (long backoffMillis = MIN_BACKOFF_MILLIS; ; backoffMillis = Math.min(backoffMillis * 3 / 2, MAX_BACKOFF_MILLIS)) {
+        for (long backoffMillis = MIN_BACKOFF_MILLIS;
+                ;
+                backoffMillis = Math.min(backoffMillis * 3 / 2, MAX_BACKOFF_MILLIS)) {
             try {
                 return attempt.get();
             } catch (RetriableException e) {
