@@ -46,8 +46,8 @@ final class PlanBuilder {
         }
         List<PhysicalNode> nodes = new ArrayList<>();
         scan.collectNodes(null, nodes);
-        return new PhysicalPlan(
-                SlicePlanner.applySplits(table, DemandPushdown.insertFilters(nodes), choices.keySplits()));
+        List<PhysicalNode> sliced = SlicePlanner.applySplits(table, DemandPushdown.insertFilters(nodes), choices.keySplits());
+return new PhysicalPlan(ArrivalOrderPlanner.markOrderedAggregates(sliced));
     }
 
     private List<Remainder> addNextSegments(List<Remainder> remainders) {

@@ -286,7 +286,7 @@ final class QueryNormalizer {
         return keys.map(key -> new SortKey(key, false, true)).toList();
     }
 
-    private static boolean dependsOnOrder(AggregateCall call) {
+    static boolean dependsOnOrder(AggregateCall call) {
         return call.function() == AggregateFunction.FIRST_VALUE || call.function() == AggregateFunction.LAST_VALUE;
     }
 }

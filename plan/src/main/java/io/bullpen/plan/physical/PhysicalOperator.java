@@ -78,23 +78,38 @@ public sealed interface PhysicalOperator {
      * pane. It emits a pane when the pane ends, and every open pane at a cut, so it has no state to checkpoint.
      *
      * @param combining true if the input rows are themselves partial aggregates with the calls' names
+     * @param ordered true if each key's input is in event order, and partial aggregates omit the positions of values
      */
-    record PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining)
-            implements PhysicalOperator {}
+    record PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining, boolean ordered) implements PhysicalOperator {
+        public PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining) {
+            this(paneNanos, keys, calls, combining, false);
+        }
+
+        public PaneAggregate withOrderedInput() {
+            return new PaneAggregate(paneNanos, keys, calls, combining, true);
+        }
+    }
 
     /**
      * Combines the partial aggregates with the calls' names, and emits final windows in the order of their ends.
      *
      * @param placement where the state of a key lives; its expressions are among those of {@code keys}
+     * @param ordered true if the partial aggregates come from an ordered {@link PaneAggregate} of the same stage
      */
     record WindowMerge(
             Window window,
             List<NamedExpression> keys,
             ColumnReference windowStart,
             ColumnReference windowEnd,
-            List<AggregateCall> calls,
-            Routing placement)
-            implements PhysicalOperator {}
+            List<AggregateCall> calls, Routing placement, boolean ordered) implements PhysicalOperator {
+        public WindowMerge(Window window, List<NamedExpression> keys, ColumnReference windowStart, ColumnReference windowEnd, List<AggregateCall> calls, Routing placement) {
+            this(window, keys, windowStart, windowEnd, calls, placement, false);
+        }
+
+        public WindowMerge withOrderedInput() {
+            return new WindowMerge(window, keys, windowStart, windowEnd, calls, placement, true);
+        }
+    }
 
     /** Appends the 1-based index of a row among adjacent rows with equal time and {@code keys}. */
     record RowNumber(List<Expression> keys, ColumnReference rank) implements PhysicalOperator {}

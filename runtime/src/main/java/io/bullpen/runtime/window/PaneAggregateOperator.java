@@ -17,8 +17,8 @@ public final class PaneAggregateOperator implements Operator {
     private final GroupOutput output;
 
     public PaneAggregateOperator(PhysicalOperator.PaneAggregate plan, InputBinder binder, BatchConsumer downstream) {
-        table = new PaneTable(new PaneGrid(plan.paneNanos(), 0), plan.keys(), plan.calls(), binder);
-        AggregateTable aggregates = table.getAggregates();
+        AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
+table = new PaneTable(new PaneGrid(plan.paneNanos(), 0), plan.keys(), aggregates, binder);
         input = plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder);
         output = new GroupOutput(plan.keys(), table.getKeys(), downstream);
         aggregates.getPartialVectors().forEach(output::exposeVector);

@@ -33,12 +33,12 @@ final class PaneTable {
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
 
-    PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, List<AggregateCall> calls, InputBinder binder) {
+    PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, AggregateTable aggregates, InputBinder binder) {
         this.grid = grid;
         List<Expression> keyExpressions =
                 namedKeys.stream().map(NamedExpression::expression).toList();
         keys = new KeyTable(keyExpressions.stream().map(Expression::type).toList());
-        aggregates = new AggregateTable(calls);
+        this.aggregates = aggregates;
         keyColumns = new BoundColumns(keyExpressions, binder);
         timeColumn = binder.bind(PhysicalOperator.TIME);
         borrower = binder.getPool().createBorrower();

@@ -24,7 +24,8 @@ import java.util.function.IntPredicate;
  * </pre>
  *
  * Suffixes of value sets would need quadratic memory, so sets are added to and subtracted from the window directly.
- * The panes themselves never change, and all state here is derived from them, so snapshots omit it.
+ * The panes themselves never change, and all state here is derived from them, so snapshots omit it. Every merge adds later
+ * panes to earlier ones, as an ordered aggregation requires.
  */
 final class SlidingAssembler implements WindowAssembler {
     private final PaneTable table;

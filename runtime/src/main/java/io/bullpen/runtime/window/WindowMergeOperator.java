@@ -32,8 +32,8 @@ public final class WindowMergeOperator implements StatefulOperator {
 
     public WindowMergeOperator(PhysicalOperator.WindowMerge plan, InputBinder binder, BatchConsumer downstream) {
         grid = PaneGrid.of(plan.window());
-        table = new PaneTable(grid, plan.keys(), plan.calls(), binder);
-        AggregateTable aggregates = table.getAggregates();
+        AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
+table = new PaneTable(grid, plan.keys(), aggregates, binder);
         input = aggregates.bindPartials(binder);
         snapshots = new WindowSnapshots(table);
         assembler = switch (plan.window().kind()) {

@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A commutative and associative aggregate of each group. In every method, row i of the vectors belongs to
- * {@code groups[i]}. Marked rows are skipped.
+ * An associative aggregate of each group, which is also commutative unless its input is ordered. In every method, row i
+ * of the vectors belongs to {@code groups[i]}. Marked rows are skipped.
  */
 interface Accumulator {
     /** Returns the partial columns. Their names are suffixes for the name of a call. */
@@ -22,8 +22,7 @@ interface Accumulator {
         return null;
     }
 
-    /** Does what the word update for values does, for the unmarked rows [start, end), which have the same group. */
-    default void addRun(Vector[] inputs, int group, int start, int end) {}
+    
 
     /** Adds whatever the word update has not added of a batch of values. */
     default void addValues(Vector[] inputs, int[] groups, int rowCount) {}

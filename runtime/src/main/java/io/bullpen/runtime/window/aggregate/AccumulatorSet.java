@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 /** Derives the accumulators of calls. Calls that need the same state of an equal argument share one. */
 final class AccumulatorSet {
     private final GroupStore store;
+private final boolean ordered;
     private final Map<StateKey, SharedAccumulator> accumulators = new LinkedHashMap<>();
 
-    AccumulatorSet(GroupStore store) {
-        this.store = store;
+    AccumulatorSet(GroupStore store, boolean ordered) {
+this.store = store;
+this.ordered = ordered;
     }
 
     List<SharedAccumulator> getAccumulators() {
@@ -44,8 +46,7 @@ final class AccumulatorSet {
                 shareState(
                         call,
                         function,
-                        FirstLastAccumulator.class,
-                        () -> new FirstLastAccumulator(function, getArgument(call), store))::writeValues;
+                        SelectingAccumulator.class, () -> ordered ? new OrderedFirstLastAccumulator(function, getArgument(call), store) : new FirstLastAccumulator(function, getArgument(call), store))::writeValues;
             case VAR_POP, VAR_SAMP -> addVariance(call);
             case LAG, EMA -> throw new IllegalArgumentException(function + " applies to OVER frames, not to windows");
         };

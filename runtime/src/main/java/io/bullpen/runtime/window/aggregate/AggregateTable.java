@@ -21,8 +21,9 @@ public final class AggregateTable {
     private final List<SharedAccumulator> accumulators;
     private final Map<Scope, Merger> mergers = new EnumMap<>(Scope.class);
 
-    public AggregateTable(List<AggregateCall> calls) {
-        AccumulatorSet accumulatorSet = new AccumulatorSet(store);
+    /** If {@code ordered}, the caller must add each group's values and partials, and merge groups, in event order. */
+public AggregateTable(List<AggregateCall> calls, boolean ordered) {
+        AccumulatorSet accumulatorSet = new AccumulatorSet(store, ordered);
         resultWriters = calls.stream().map(accumulatorSet::addCall).toList();
         accumulators = accumulatorSet.getAccumulators();
         store.allocateGroup();
@@ -32,15 +33,14 @@ public final class AggregateTable {
     public Input bindValues(InputBinder binder) {
         return bindInput(
                 InputKind.VALUES,
-                shared -> new BoundColumns(shared.accumulator().getInputs(), binder));
+                binder);
     }
 
     /** Binds the partial columns of the calls. */
     public Input bindPartials(InputBinder binder) {
         return bindInput(
                 InputKind.PARTIALS,
-                shared -> new BoundColumns(
-                        shared.getPartialColumns(shared.callNames().getFirst()), binder));
+                binder);
     }
 
     public int allocateGroup() {
@@ -118,19 +118,21 @@ public final class AggregateTable {
                         .sum();
     }
 
-    private Input bindInput(InputKind kind, Function<SharedAccumulator, BoundColumns> columnBinder) {
-        List<BoundColumns> columns = accumulators.stream().map(columnBinder).toList();
+    private Input bindInput(InputKind kind, InputBinder binder) {
         BatchAdder adder = new BatchAdder(store, kind, accumulators);
-        return (groups, rowCount) -> adder.addBatch(i -> columns.get(i).readVectors(), groups, rowCount);
+        BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
+        return (groups, rowCount) -> adder.addBatch(columns.readVectors(), groups, rowCount);
     }
 
     private Merger createMerger(Scope scope) {
         List<SharedAccumulator> members = accumulators.stream()
                 .filter(shared -> scope.includes(shared.accumulator()))
                 .toList();
-        BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, members);
-        return (sources, targets, count) ->
-                adder.addBatch(i -> members.get(i).computePartials(sources, count), targets, count);
+        Input input = BatchAdder.bindOwnPartials(store, members);
+        return (sources, targets, count) -> {
+            members.forEach(shared -> shared.computePartials(sources, count));
+            input.addBatch(targets, count);
+        };
     }
 
     private interface Merger {

@@ -32,8 +32,8 @@ final class CountAccumulator implements Accumulator {
     @Override
     public WordUpdate findWordUpdate(InputKind kind) {
         return switch (kind) {
-            case VALUES -> new WordUpdate(getClass(), "addRow", offset, 0);
-            case PARTIALS -> new WordUpdate(getClass(), "addCount", offset, 1);
+            case VALUES -> new WordUpdate(getClass(), "addRow", offset, 0, null);
+            case PARTIALS -> new WordUpdate(getClass(), "addCount", offset, 1, null);
         };
     }
 
@@ -45,24 +45,18 @@ final class CountAccumulator implements Accumulator {
         state[index] += count;
     }
 
-    @Override
-    public void addRun(Vector[] inputs, int group, int start, int end) {
-        addCount(store.getWords(), group * store.getStride() + offset, (long) end - start);
-    }
+
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
         writeCounts(groups, rowCount, partials[0]);
     }
 
-    void writeCounts(int[] groups, int rowCount, Vector target) {
-        long[] counts = target.getWords();
-        for (int row = 0; row < rowCount; row++) {
-            counts[row] = getCount(groups[row]);
-        }
+void writeCounts(int[] groups, int rowCount, Vector target) {
+        store.gatherWords(offset, groups, rowCount, target);
     }
 
     long getCount(int group) {
-        return store.getWords()[group * store.getStride() + offset];
+        return store.getWord(group, offset);
     }
 }

@@ -1,94 +1,53 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.TypeKind;
-import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 
-/** MIN or MAX. The one header word says whether there is a value. */
+import io.bullpen.data.TypeKind;
+
+/** MIN or MAX. A value of a single word starts as the identity, so its update has no branch. */
 final class ExtremeAccumulator extends SelectingAccumulator {
-    private static final long PRESENT = 0;
-
-    private final Expression argument;
     private final boolean minimum;
 
     ExtremeAccumulator(AggregateFunction function, Expression argument, GroupStore store) {
-        super(argument.type(), store, 1, function == AggregateFunction.MIN ? Long.MAX_VALUE : Long.MIN_VALUE);
-        this.argument = argument;
+        super(argument, store, getIdentity(function, argument.type()));
         minimum = function == AggregateFunction.MIN;
     }
 
     @Override
-    public List<ColumnReference> getPartialColumns() {
-        return List.of(new ColumnReference("#value", argument.type()));
-    }
-
-    @Override
-    public List<Expression> getInputs() {
-        return List.of(argument);
-    }
-
-    @Override
-    public @Nullable WordUpdate findWordUpdate(InputKind kind) {
-        return isOrderedByWord()
-                ? new WordUpdate(getClass(), minimum ? "keepMinimum" : "keepMaximum", offset, 1)
-                : null;
+    WordUpdate createWordUpdate() {
+        String methodName = (minimum ? "keepMinimum" : "keepMaximum") + (argument.type().kind() == TypeKind.DOUBLE ? "Double" : "");
+        return new WordUpdate(getClass(), methodName, value.getOffset(), 1, presence);
     }
 
     void keepMinimum(long[] state, int index, long word) {
-        state[index] = PRESENT;
-        state[index + 1] = Math.min(state[index + 1], word);
+        state[index] = Math.min(state[index], word);
     }
 
     void keepMaximum(long[] state, int index, long word) {
-        state[index] = PRESENT;
-        state[index + 1] = Math.max(state[index + 1], word);
+        state[index] = Math.max(state[index], word);
+    }
+
+    void keepMinimumDouble(long[] state, int index, long word) {
+        state[index] = Double.doubleToRawLongBits(Math.min(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
+    }
+
+    void keepMaximumDouble(long[] state, int index, long word) {
+        state[index] = Double.doubleToRawLongBits(Math.max(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
     }
 
     @Override
-    public void addRun(Vector[] inputs, int group, int start, int end) {
-        long[] words = inputs[0].getWords();
-        long[] state = store.getWords();
-        int index = group * store.getStride() + offset;
-        // Complementing reverses the order, so the same loop finds a minimum.
-        long orderMask = minimum ? -1 : 0;
-        long largest = state[index + 1] ^ orderMask;
-        for (int row = start; row < end; row++) {
-            largest = Math.max(largest, words[row] ^ orderMask);
+    boolean selectRow(Vector[] inputs, int row, int group) {
+        return !store.isPresent(presence, group) || (minimum ? -1L : 1L) * value.compareRow(inputs[0], row, group) > 0;
+    }
+
+    private static long getIdentity(AggregateFunction function, SqlType type) {
+        boolean minimum = function == AggregateFunction.MIN;
+        if (type.kind() == TypeKind.DOUBLE) {
+            return Double.doubleToRawLongBits(minimum ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
         }
-        state[index] = PRESENT;
-        state[index + 1] = largest ^ orderMask;
-    }
-
-    @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        if (!isOrderedByWord()) {
-            addAnyValues(inputs[0], groups, rowCount);
-        }
-    }
-
-    @Override
-    public void writePartials(int[] groups, int rowCount, Vector[] partials) {
-        writeValues(groups, rowCount, partials[0]);
-    }
-
-    private boolean isOrderedByWord() {
-        return value.isSingleWord() && argument.type().kind() != TypeKind.DOUBLE;
-    }
-
-    private void addAnyValues(Vector values, int[] groups, int rowCount) {
-        long[] state = store.getWords();
-        long direction = minimum ? -1 : 1;
-        for (int row = 0; row < rowCount; row++) {
-            int index = groups[row] * store.getStride() + offset;
-            if (values.getMark(row) == Vector.PRESENT
-                    && (state[index] == ABSENT || direction * value.compareRow(values, row, groups[row]) > 0)) {
-                state[index] = PRESENT;
-                value.storeValue(groups[row], values, row);
-            }
-        }
+        return minimum ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
 }

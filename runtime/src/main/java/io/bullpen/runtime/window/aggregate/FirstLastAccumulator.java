@@ -1,31 +1,30 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.Position;
-import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
 
-/** FIRST_VALUE or LAST_VALUE. The two header words are the time and sequence of the value, XOR {@code orderMask}. */
+/** FIRST_VALUE or LAST_VALUE of input in any order. The value's time and sequence follow it, XOR {@code orderMask}. */
 final class FirstLastAccumulator extends SelectingAccumulator {
-    private final Expression argument;
+    private final int positionOffset;
 
     /** All ones for FIRST_VALUE, so that after an XOR with it the largest position is selected. */
     private final long orderMask;
 
     FirstLastAccumulator(AggregateFunction function, Expression argument, GroupStore store) {
-        super(argument.type(), store, 2, 0);
-        this.argument = argument;
+        super(argument, store, 0);
+        positionOffset = store.reserveWords(Long.MIN_VALUE, Long.MIN_VALUE);
         orderMask = function == AggregateFunction.FIRST_VALUE ? -1 : 0;
     }
 
     @Override
     public List<ColumnReference> getPartialColumns() {
         return List.of(
-                new ColumnReference("#value", argument.type()),
+                super.getPartialColumns().getFirst(),
                 new ColumnReference("#time", PhysicalOperator.TIME.type()),
                 new ColumnReference("#sequence", PhysicalOperator.SEQUENCE.type()));
     }
@@ -36,47 +35,28 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     }
 
     @Override
-    public @Nullable WordUpdate findWordUpdate(InputKind kind) {
-        return value.isSingleWord() ? new WordUpdate(getClass(), "addWord", offset, 3) : null;
+    WordUpdate createWordUpdate() {
+        return new WordUpdate(getClass(), "addWord", value.getOffset(), 3, presence);
     }
 
     void addWord(long[] state, int index, long word, long time, long sequence) {
-        if (selectPosition(state, index, time ^ orderMask, sequence ^ orderMask)) {
-            state[index + 2] = word;
-        }
-    }
-
-    /** A run is usually in event order. Then one of its ends has the selected time, and few rows pass the test. */
-    @Override
-    public void addRun(Vector[] inputs, int group, int start, int end) {
-        long[] times = inputs[1].getWords();
-        long threshold = Math.max(times[start] ^ orderMask, times[end - 1] ^ orderMask);
-        int index = group * store.getStride() + offset;
-        for (int row = findCandidate(times, threshold, start, end);
-                row < end;
-                row = findCandidate(times, threshold, row + 1, end)) {
-            addWord(
-                    store.getWords(),
-                    index,
-                    inputs[0].getWords()[row],
-                    times[row],
-                    inputs[2].getWords()[row]);
+        if (selectPosition(state, index + 1, time ^ orderMask, sequence ^ orderMask)) {
+            state[index] = word;
         }
     }
 
     @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        if (!value.isSingleWord()) {
-            addAnyValues(inputs, groups, rowCount);
-        }
+    boolean selectRow(Vector[] inputs, int row, int group) {
+        return selectPosition(store.getWords(), group * store.getStride() + positionOffset,
+                inputs[1].getWords()[row] ^ orderMask, inputs[2].getWords()[row] ^ orderMask);
     }
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
-        writeValues(groups, rowCount, partials[0]);
+        super.writePartials(groups, rowCount, partials);
         long[] state = store.getWords();
         for (int row = 0; row < rowCount; row++) {
-            int index = groups[row] * store.getStride() + offset;
+            int index = groups[row] * store.getStride() + positionOffset;
             partials[1].getWords()[row] = state[index] ^ orderMask;
             partials[2].getWords()[row] = state[index + 1] ^ orderMask;
         }
@@ -86,26 +66,6 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     static void fillPositions(Vector[] partials, int rowCount, Position position) {
         partials[1].fillRows(rowCount, position.timeNanos());
         partials[2].fillRows(rowCount, position.sequence());
-    }
-
-    private int findCandidate(long[] times, long threshold, int start, int end) {
-        int row = start;
-        while (row < end && (times[row] ^ orderMask) < threshold) {
-            row++;
-        }
-        return row;
-    }
-
-    private void addAnyValues(Vector[] inputs, int[] groups, int rowCount) {
-        long[] times = inputs[1].getWords();
-        long[] sequences = inputs[2].getWords();
-        for (int row = 0; row < rowCount; row++) {
-            int index = groups[row] * store.getStride() + offset;
-            if (inputs[0].getMark(row) == Vector.PRESENT
-                    && selectPosition(store.getWords(), index, times[row] ^ orderMask, sequences[row] ^ orderMask)) {
-                value.storeValue(groups[row], inputs[0], row);
-            }
-        }
     }
 
     /** Stores the position and returns true if it is above the one at {@code index}. */

@@ -77,16 +77,15 @@ public final class GroupCodec {
                         stateIndexes.add(stateIndexByName.get(name));
                     });
         }
-        BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, restored);
+        AggregateTable.Input input = BatchAdder.bindOwnPartials(store, restored);
         return (writtenCount, rows, groups, paneStart) -> {
             List<ByteSlice> states =
                     Stream.generate(source::readSlice).limit(stateCount).toList();
             if (rows.length > 0) {
-                adder.addBatch(
-                        i -> readPartials(
-                                states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i)),
-                        groups,
-                        rows.length);
+                for (int i = 0; i < restored.size(); i++) {
+readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i));
+}
+input.addBatch(groups, rows.length);
             }
         };
     }

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.Vector;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ final class GroupStore {
     private long[] initialWords = {};
     private long[] words = {};
     private int peakGroupCount;
+private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchGroups}. */
     long prefetchedBits;
@@ -28,6 +31,46 @@ final class GroupStore {
         initialWords = Arrays.copyOf(initialWords, offset + initialValues.length);
         System.arraycopy(initialValues, 0, initialWords, offset, initialValues.length);
         return offset;
+    }
+
+    /** Adds a bit to every future group. Up to 64 bits share a word, so one store sets those of all accumulators. */
+    PresenceBit reservePresenceBit() {
+        PresenceBit bit = nextPresenceBit.mask() == 0 ? new PresenceBit(reserveWords(0), 1) : nextPresenceBit;
+        nextPresenceBit = new PresenceBit(bit.offset(), bit.mask() << 1);
+        return bit;
+    }
+
+    boolean isPresent(PresenceBit bit, int group) {
+        return (getWord(group, bit.offset()) & bit.mask()) != 0;
+    }
+
+    void setPresent(PresenceBit bit, int group) {
+        words[group * getStride() + bit.offset()] |= bit.mask();
+    }
+
+    /** Makes row i of {@code target} NULL if {@code bit} is not set in {@code groups[i]}. */
+    void markAbsentRows(PresenceBit bit, int[] groups, int rowCount, Vector target) {
+        long commonBits = bit.mask();
+        for (int row = 0; row < rowCount; row++) {
+            commonBits &= getWord(groups[row], bit.offset());
+        }
+        for (int row = 0; commonBits == 0 && row < rowCount; row++) {
+            if (!isPresent(bit, groups[row])) {
+                target.setMark(row, Vector.NULL);
+            }
+        }
+    }
+
+    long getWord(int group, int offset) {
+        return words[group * getStride() + offset];
+    }
+
+    /** Copies the word at {@code offset} of {@code groups[i]} to row i of {@code target}. */
+    void gatherWords(int offset, int[] groups, int rowCount, Vector target) {
+        long[] targetWords = target.getWords();
+        for (int row = 0; row < rowCount; row++) {
+            targetWords[row] = getWord(groups[row], offset);
+        }
     }
 
     /** Returns the array in which a group starts at {@code group * getStride()}. Allocation may replace it. */

@@ -9,9 +9,8 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
- * Sums integers or unscaled decimals in 192 bits, which no number of rows can overflow. A group's two words are a
- * signed 64-bit sum and a flag for having a value. Multiples of 2^64 go to a 128-bit <em>upper part</em>, which exists
- * only once it is needed.
+ * Sums integers or unscaled decimals in 192 bits, which no number of rows can overflow. A group's word is a signed
+ * 64-bit sum. Multiples of 2^64 go to a 128-bit <em>upper part</em>, which exists only once it is needed.
  *
  * <p>The partial is {@code #sum + #carry * 2^128}. Only an argument beyond 64 bits has the second column.
  */
@@ -20,13 +19,15 @@ final class IntegerSumAccumulator implements Accumulator {
 
     private final Expression argument;
     private final GroupStore store;
-    private final int offset;
+    private final PresenceBit presence;
+private final int offset;
     private final GroupObjects<UpperPart> upperParts = new GroupObjects<>(UpperPart::new, _ -> UPPER_PART_BYTES);
 
     IntegerSumAccumulator(Expression argument, GroupStore store) {
         this.argument = argument;
         this.store = store;
-        offset = store.reserveWords(0, 0);
+        presence = store.reservePresenceBit();
+offset = store.reserveWords(0);
     }
 
     @Override
@@ -46,7 +47,7 @@ final class IntegerSumAccumulator implements Accumulator {
 
     @Override
     public WordUpdate findWordUpdate(InputKind kind) {
-        return new WordUpdate(getClass(), "addWord", offset, 1);
+        return new WordUpdate(getClass(), "addWord", offset, 1, presence);
     }
 
     void addWord(long[] state, int index, long word) {
@@ -55,27 +56,10 @@ final class IntegerSumAccumulator implements Accumulator {
             upperParts.getOrCreateObject(index / store.getStride()).add(Long.signum(word));
         }
         state[index] = sum;
-        state[index + 1] = 1;
+        
     }
 
-    @Override
-    public void addRun(Vector[] inputs, int group, int start, int end) {
-        long[] words = inputs[0].getWords();
-        long sum = 0;
-        long magnitudeBits = 0;
-        for (int row = start; row < end; row++) {
-            sum += words[row];
-            magnitudeBits |= words[row] ^ (words[row] >> 63);
-        }
-        int index = group * store.getStride() + offset;
-        if (magnitudeBits < Long.MAX_VALUE / Vector.BATCH_CAPACITY) {
-            addWord(store.getWords(), index, sum);
-            return;
-        }
-        for (int row = start; row < end; row++) {
-            addWord(store.getWords(), index, words[row]);
-        }
-    }
+
 
     @Override
     public void addValues(Vector[] inputs, int[] groups, int rowCount) {
@@ -105,7 +89,7 @@ final class IntegerSumAccumulator implements Accumulator {
             UpperPart upper = upperParts.findObject(groups[row]);
             if (upper != null) {
                 partials[0].setWide(row, upper.getHighWord(low), low);
-            } else if (hasValue(groups[row])) {
+            } else if (store.isPresent(presence, groups[row])) {
                 sums[row] = low;
             } else {
                 partials[0].setMark(row, Vector.NULL);
@@ -124,7 +108,7 @@ final class IntegerSumAccumulator implements Accumulator {
             UpperPart upper = upperParts.findObject(groups[row]);
             long low = getLowWord(groups[row]);
             long high = upper == null ? low >> 63 : upper.getHighWord(low);
-            if (divisor == 0 || !hasValue(groups[row])) {
+            if (divisor == 0 || !store.isPresent(presence, groups[row])) {
                 target.setMark(row, Vector.NULL);
             } else {
                 Decimals.divideSum(upper == null ? 0 : upper.getCarry(low), high, low, scale, divisor, target, row);
@@ -146,9 +130,7 @@ final class IntegerSumAccumulator implements Accumulator {
         return store.getWords()[group * store.getStride() + offset];
     }
 
-    private boolean hasValue(int group) {
-        return store.getWords()[group * store.getStride() + offset + 1] != 0;
-    }
+
 
     private void addHighWords(Vector values, int[] groups, int rowCount) {
         for (int row = 0; row < rowCount; row++) {

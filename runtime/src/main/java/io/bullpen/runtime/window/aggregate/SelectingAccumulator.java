@@ -1,36 +1,67 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Vector;
-import java.util.Arrays;
 
-/** An aggregate whose result is one of its input values. A group's words are a header and then that value. */
+/** An aggregate whose result is one of its input values. */
 abstract class SelectingAccumulator implements Accumulator {
-    /** The header words of a group that has no value. */
-    static final long ABSENT = Long.MIN_VALUE;
-
+    final Expression argument;
     final GroupStore store;
-    final int offset;
+    final PresenceBit presence;
     final StoredValue value;
 
-    SelectingAccumulator(SqlType type, GroupStore store, int headerWordCount, long initialWord) {
+    SelectingAccumulator(Expression argument, GroupStore store, long initialWord) {
+        this.argument = argument;
         this.store = store;
-        long[] header = new long[headerWordCount];
-        Arrays.fill(header, ABSENT);
-        offset = store.reserveWords(header);
-        value = new StoredValue(type, store, initialWord);
+        presence = store.reservePresenceBit();
+        value = new StoredValue(argument.type(), store, initialWord);
+    }
+
+    /** Returns true if the present {@code row} replaces the value of {@code group}. Only values of several words use it. */
+    abstract boolean selectRow(Vector[] inputs, int row, int group);
+
+    /** Returns the update for a value of a single word. */
+    abstract WordUpdate createWordUpdate();
+
+    @Override
+    public List<ColumnReference> getPartialColumns() {
+        return List.of(new ColumnReference("#value", argument.type()));
+    }
+
+    @Override
+    public List<Expression> getInputs() {
+        return List.of(argument);
+    }
+
+    @Override
+    public final @Nullable WordUpdate findWordUpdate(InputKind kind) {
+        return value.isSingleWord() ? createWordUpdate() : null;
+    }
+
+    @Override
+    public final void addValues(Vector[] inputs, int[] groups, int rowCount) {
+        if (value.isSingleWord()) {
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (inputs[0].getMark(row) == Vector.PRESENT && selectRow(inputs, row, groups[row])) {
+                store.setPresent(presence, groups[row]);
+                value.storeValue(groups[row], inputs[0], row);
+            }
+        }
+    }
+
+    @Override
+    public void writePartials(int[] groups, int rowCount, Vector[] partials) {
+        writeValues(groups, rowCount, partials[0]);
     }
 
     final void writeValues(int[] groups, int rowCount, Vector target) {
-        long[] state = store.getWords();
-        int stride = store.getStride();
-        for (int row = 0; row < rowCount; row++) {
-            if (state[groups[row] * stride + offset] == ABSENT) {
-                target.setMark(row, Vector.NULL);
-            } else {
-                value.loadValue(groups[row], target, row);
-            }
-        }
+        store.markAbsentRows(presence, groups, rowCount, target);
+        value.loadValues(groups, rowCount, target);
     }
 
     @Override

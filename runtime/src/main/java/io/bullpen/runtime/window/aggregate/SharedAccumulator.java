@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.plan.expression.Expression;
+
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -25,7 +27,7 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
     /** Empties {@code vector}. Aggregated strings rarely repeat, so each batch gets a dictionary of its own. */
     static void resetVector(Vector vector, int rowCount) {
         vector.reset(rowCount);
-        if (vector.getType().kind() == TypeKind.VARCHAR) {
+        if (vector.getType().kind() == TypeKind.VARCHAR && vector.getDictionary().size() > 0) {
             vector.setDictionary(new StringDictionary());
         }
     }
@@ -34,6 +36,13 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
         return accumulator.getPartialColumns().stream()
                 .map(column -> new ColumnReference(callName + column.name(), column.type()))
                 .toList();
+    }
+
+    List<Expression> listInputs(InputKind kind) {
+        return switch (kind) {
+            case VALUES -> accumulator.getInputs();
+            case PARTIALS -> List.copyOf(getPartialColumns(callNames.getFirst()));
+        };
     }
 
     /** Returns the names under which a snapshot records this state. */

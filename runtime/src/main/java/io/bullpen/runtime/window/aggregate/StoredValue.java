@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.ByteReader;
+
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
@@ -8,14 +10,20 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import java.util.Arrays;
 
-/** One value of any type per group. A string is copied, so no input dictionary is retained. */
+/**
+ * One value of any type per group. A string is copied, so no input dictionary is retained. One of up to seven bytes is
+ * stored in the group's word, with its length in the top byte.
+ */
 final class StoredValue {
     private static final int STRING_OVERHEAD_BYTES = 40;
+private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+private static final long LONG_STRING = -1;
 
     private final TypeKind kind;
     private final boolean wide;
     private final GroupStore store;
     private final int offset;
+private final ByteWriter shortString = new ByteWriter(0);
     private final GroupObjects<ByteWriter> strings = new GroupObjects<>(
             () -> new ByteWriter(0), bytes -> STRING_OVERHEAD_BYTES + (long) bytes.getArray().length);
 
@@ -36,28 +44,35 @@ final class StoredValue {
         return !wide && kind != TypeKind.VARCHAR;
     }
 
+    int getOffset() {
+        return offset;
+    }
+
     void storeValue(int group, Vector source, int row) {
         long word = source.getWords()[row];
-        store.getWords()[getIndex(group)] = word;
+        store.getWords()[getIndex(group)] = kind == TypeKind.VARCHAR ? copyString(source.getDictionary(), (int) word, group) : word;
         if (wide) {
             store.getWords()[getIndex(group) + 1] = source.getHighWord(row);
-        } else if (kind == TypeKind.VARCHAR) {
-            StringDictionary dictionary = source.getDictionary();
-            ByteWriter bytes = strings.getOrCreateObject(group);
-            bytes.setLength(0);
-            bytes.writeBytes(dictionary.getBytes(), dictionary.getOffset((int) word), dictionary.getLength((int) word));
         }
     }
 
-    void loadValue(int group, Vector target, int row) {
-        long word = store.getWords()[getIndex(group)];
-        if (wide) {
-            target.setWide(row, store.getWords()[getIndex(group) + 1], word);
-        } else if (kind == TypeKind.VARCHAR) {
-            ByteWriter bytes = strings.getOrCreateObject(group);
-            target.getWords()[row] = target.getDictionary().intern(bytes.getArray(), 0, bytes.getLength());
-        } else {
-            target.getWords()[row] = word;
+    /** Writes the value of {@code groups[i]} to row i of {@code target}, in which absent values are already marked. */
+    void loadValues(int[] groups, int rowCount, Vector target) {
+        store.gatherWords(offset, groups, rowCount, target);
+        if (isSingleWord()) {
+            return;
+        }
+        long[] words = target.getWords();
+        for (int row = 0; row < rowCount; row++) {
+            if (target.getMark(row) != Vector.PRESENT) {
+                continue;
+            }
+            if (wide) {
+                target.setWide(row, store.getWord(groups[row], offset + 1), words[row]);
+            } else {
+                ByteWriter bytes = getString(groups[row]);
+                words[row] = target.getDictionary().intern(bytes.getArray(), 0, bytes.getLength());
+            }
         }
     }
 
@@ -71,7 +86,7 @@ final class StoredValue {
         }
         return switch (kind) {
             case DOUBLE -> Double.compare(Double.longBitsToDouble(word), Double.longBitsToDouble(stored));
-            case VARCHAR -> compareString(source.getDictionary(), (int) word, strings.getOrCreateObject(group));
+            case VARCHAR -> compareString(source.getDictionary(), (int) word, getString(group));
             default -> Long.compare(word, stored);
         };
     }
@@ -86,6 +101,30 @@ final class StoredValue {
 
     private int getIndex(int group) {
         return group * store.getStride() + offset;
+    }
+
+    /** Returns the word of {@code group} for a string, after copying a long one to the group's object. */
+    private long copyString(StringDictionary dictionary, int code, int group) {
+        int length = dictionary.getLength(code);
+        if (length < Long.BYTES) {
+            return ((long) length << LENGTH_SHIFT) | ByteReader.getPartialLong(dictionary.getBytes(), dictionary.getOffset(code), length);
+        }
+        ByteWriter bytes = strings.getOrCreateObject(group);
+        bytes.setLength(0);
+        bytes.writeBytes(dictionary.getBytes(), dictionary.getOffset(code), length);
+        return LONG_STRING;
+    }
+
+    /** Returns the bytes of the group's string, which are valid until the next call. */
+    private ByteWriter getString(int group) {
+        long word = store.getWord(group, offset);
+        if (word == LONG_STRING) {
+            return strings.getOrCreateObject(group);
+        }
+        shortString.setLength(0);
+        shortString.writeLong(word);
+        shortString.setLength((int) (word >>> LENGTH_SHIFT));
+        return shortString;
     }
 
     private static int compareString(StringDictionary dictionary, int code, ByteWriter stored) {

@@ -1,0 +1,91 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.AggregateCall;
+import java.util.stream.Collectors;
+import io.bullpen.plan.expression.Expression;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.expression.Window;
+
+import io.bullpen.plan.physical.PhysicalOperator.PaneAggregate;
+import io.bullpen.plan.physical.PhysicalOperator.WindowMerge;
+
+/**
+ * Finds the window aggregations in which FIRST_VALUE and LAST_VALUE can rely on the order of arrival. A pane and its
+ * merges change together, because only unordered partial aggregates have positions. Snapshots have none, so state is
+ * unaffected.
+ */
+final class ArrivalOrderPlanner {
+    private final Map<String, PhysicalNode> nodesById = new LinkedHashMap<>();
+    private final Map<String, List<PhysicalNode>> consumersByNodeId;
+
+    private ArrivalOrderPlanner(List<PhysicalNode> nodes) {
+        nodes.forEach(node -> nodesById.put(node.id(), node));
+        consumersByNodeId = nodes.stream().skip(1).collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.inputId())));
+    }
+
+    static List<PhysicalNode> markOrderedAggregates(List<PhysicalNode> nodes) {
+        ArrivalOrderPlanner planner = new ArrivalOrderPlanner(nodes);
+        for (PhysicalNode node : nodes) {
+            if (node.operator() instanceof PaneAggregate pane
+                    && dependsOnOrder(pane.calls())
+                    && planner.receivesEventOrder(node, new GroupKeys(pane.keys()).listExpressions())
+                    && planner.mergesInOrder(node, true)) {
+                planner.replaceOperator(node, pane.withOrderedInput());
+                planner.markMerges(node);
+            }
+        }
+        return List.copyOf(planner.nodesById.values());
+    }
+
+    private boolean receivesEventOrder(PhysicalNode node, List<Expression> keys) {
+        PhysicalNode input = Objects.requireNonNull(nodesById.get(node.inputId()));
+        return switch (input.operator()) {
+            case PhysicalOperator.Exchange exchange ->
+                exchange.slicing() == null && exchange.order() != null && keys.containsAll(exchange.order().keys());
+            case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
+                receivesEventOrder(input, keys);
+            default -> false;
+        };
+    }
+
+    /**
+     * Returns true if no consumer needs positions to combine the partial aggregates of {@code node}. 
+     *
+     * @param inOrder false after an exchange
+     */
+    private boolean mergesInOrder(PhysicalNode node, boolean inOrder) {
+        return getConsumers(node).stream().allMatch(consumer -> switch (consumer.operator()) {
+            case WindowMerge merge -> !dependsOnOrder(merge.calls()) || inOrder;
+            case PaneAggregate coarser -> !dependsOnOrder(coarser.calls());
+            case PhysicalOperator.Exchange _ -> mergesInOrder(consumer, false);
+            default -> mergesInOrder(consumer, inOrder);
+        });
+    }
+
+    private void markMerges(PhysicalNode node) {
+        for (PhysicalNode consumer : getConsumers(node)) {
+            switch (consumer.operator()) {
+                case WindowMerge merge when dependsOnOrder(merge.calls()) -> replaceOperator(consumer, merge.withOrderedInput());
+                case WindowMerge _, PaneAggregate _ -> {}
+                default -> markMerges(consumer);
+            }
+        }
+    }
+
+    private void replaceOperator(PhysicalNode node, PhysicalOperator operator) {
+        nodesById.put(node.id(), new PhysicalNode(node.id(), node.inputId(), operator));
+    }
+
+    private List<PhysicalNode> getConsumers(PhysicalNode node) {
+        return consumersByNodeId.getOrDefault(node.id(), List.of());
+    }
+
+    private static boolean dependsOnOrder(List<AggregateCall> calls) {
+        return calls.stream().anyMatch(QueryNormalizer::dependsOnOrder);
+    }
+}
