@@ -64,7 +64,7 @@ this.ordered = ordered;
         Expression argument = getArgument(call);
         if (argument.type().kind() == TypeKind.DOUBLE) {
             var sum = shareState(
-                    call, AggregateFunction.SUM, DoubleSumAccumulator.class, () -> new DoubleSumAccumulator(argument));
+                    call, AggregateFunction.SUM, DoubleSumAccumulator.class, () -> new DoubleSumAccumulator(argument, store));
             return (groups, rowCount, target) -> sum.writeQuotients(groups, rowCount, divisors, target);
         }
         var sum = shareState(

@@ -40,13 +40,14 @@ final class DistinctAccumulator extends ObjectAccumulator<Int2IntOpenHashMap> {
     @Override
     public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         internValues(inputs, rowCount);
-        super.addValues(inputs, groups, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            if (inputs[0].getMark(row) == Vector.PRESENT) {
+                objects.getOrCreateObject(groups[row]).put(valueIds[row], 1);
+            }
+        }
     }
 
-    @Override
-    void addValue(Int2IntOpenHashMap set, Vector input, int row) {
-        set.put(valueIds[row], 1);
-    }
+
 
     @Override
     void serializeObject(Int2IntOpenHashMap set, ByteWriter target) {

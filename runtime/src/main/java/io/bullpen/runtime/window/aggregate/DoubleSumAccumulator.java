@@ -1,49 +1,146 @@
 package io.bullpen.runtime.window.aggregate;
+import java.util.function.IntToLongFunction;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.data.EvaluationError;
-import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.state.ExactSum;
-import java.util.function.IntToLongFunction;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 
-/** The exact sum of a DOUBLE argument. */
-final class DoubleSumAccumulator extends ObjectAccumulator<ExactSum> {
-    DoubleSumAccumulator(Expression argument) {
-        super(argument, new GroupObjects<>(ExactSum::new, ExactSum::getRetainedBytes));
+/**
+ * The exact sum of a DOUBLE argument, as {@code high + low + residue}. The first two are doubles in the group's words:
+ * the rounded sum, and the sum of its rounding errors. They hold about 106 bits, so few groups ever need the residue,
+ * which collects the rounding errors of {@code low} and the values that would make either word overflow.
+ */
+final class DoubleSumAccumulator implements Accumulator {
+    private final GroupStore store;
+    private final PresenceBit presence;
+    private final int offset;
+    private final Residues residues;
+
+    DoubleSumAccumulator(Expression argument, GroupStore store) {
+        this.store = store;
+        presence = store.reservePresenceBit();
+        offset = store.reserveWords(0, 0);
+        residues = new Residues(argument);
     }
 
     @Override
-    void addValue(ExactSum sum, Vector values, int row) {
-        sum.add(Double.longBitsToDouble(values.getWords()[row]));
+    public List<ColumnReference> getPartialColumns() {
+        return List.of(new ColumnReference("#high", SqlType.DOUBLE), new ColumnReference("#low", SqlType.DOUBLE), residues.getPartialColumns().getFirst());
     }
 
     @Override
-    void serializeObject(ExactSum sum, ByteWriter target) {
-        sum.writeTo(target);
+    public List<Expression> getInputs() {
+        return residues.getInputs();
     }
 
     @Override
-    void addSerialized(ExactSum sum, ByteReader source) {
-        sum.addFrom(source);
+    public WordUpdate findWordUpdate(InputKind kind) {
+        return switch (kind) {
+            case VALUES -> new WordUpdate(getClass(), "addWord", offset, 1, presence);
+            case PARTIALS -> new WordUpdate(getClass(), "addWords", offset, 2, presence);
+        };
+    }
+
+    void addWords(long[] state, int index, long highWord, long lowWord) {
+        addWord(state, index, highWord);
+        addWord(state, index, lowWord);
+    }
+
+    void addWord(long[] state, int index, long word) {
+        double value = Double.longBitsToDouble(word);
+        double high = Double.longBitsToDouble(state[index]);
+        double low = Double.longBitsToDouble(state[index + 1]);
+        double highError = computeRoundingError(high, value);
+        double lowError = computeRoundingError(low, highError);
+        if (lowError != 0) {
+            boolean overflow = !Double.isFinite(lowError);
+            residues.objects.getOrCreateObject(index / store.getStride()).add(overflow ? value : lowError);
+            if (overflow) {
+                return;
+            }
+        }
+        state[index] = Double.doubleToRawLongBits(high + value);
+        state[index + 1] = Double.doubleToRawLongBits(low + highError);
+    }
+
+    @Override
+    public void addPartials(Vector[] partials, int[] groups, int rowCount) {
+        residues.addPartials(new Vector[] {partials[2]}, groups, rowCount);
+    }
+
+    @Override
+    public void writePartials(int[] groups, int rowCount, Vector[] partials) {
+        store.markAbsentRows(presence, groups, rowCount, partials[0]);
+        store.gatherWords(offset, groups, rowCount, partials[0]);
+        store.gatherWords(offset + 1, groups, rowCount, partials[1]);
+        residues.writePartials(groups, rowCount, new Vector[] {partials[2]});
     }
 
     /** Writes each group's rounded sum divided by its divisor. */
     void writeQuotients(int[] groups, int rowCount, IntToLongFunction divisors, Vector target) {
         for (int row = 0; row < rowCount; row++) {
-            ExactSum sum = objects.findObject(groups[row]);
             long divisor = divisors.applyAsLong(groups[row]);
-            if (sum == null || divisor == 0) {
+            double rounded = roundSum(groups[row]);
+            if (divisor == 0 || !store.isPresent(presence, groups[row])) {
                 target.setMark(row, Vector.NULL);
-                continue;
-            }
-            double rounded = sum.roundToDouble();
-            if (Double.isInfinite(rounded)) {
+            } else if (Double.isInfinite(rounded)) {
                 target.setMark(row, Vector.toMark(EvaluationError.OVERFLOW));
             } else {
                 target.getWords()[row] = Double.doubleToRawLongBits(rounded / (double) divisor);
             }
+        }
+    }
+
+    @Override
+    public void removeObjects(int[] groups, int groupCount) {
+        residues.removeObjects(groups, groupCount);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return residues.getRetainedBytes();
+    }
+
+    private double roundSum(int group) {
+        double high = Double.longBitsToDouble(store.getWord(group, offset));
+        double low = Double.longBitsToDouble(store.getWord(group, offset + 1));
+        ExactSum residue = residues.objects.findObject(group);
+        if (residue == null) {
+            return high + low;
+        }
+        ExactSum sum = new ExactSum();
+        sum.add(residue);
+        sum.add(high);
+        sum.add(low);
+        return sum.roundToDouble();
+    }
+
+    /** Returns the exact sum minus the rounded one, by Knuth's TwoSum. After an overflow the result is not finite. */
+    private static double computeRoundingError(double left, double right) {
+        double sum = left + right;
+        double rightPart = sum - left;
+        return (left - (sum - rightPart)) + (right - rightPart);
+    }
+
+    private static final class Residues extends ObjectAccumulator<ExactSum> {
+        Residues(Expression argument) {
+            super(argument, new GroupObjects<>(ExactSum::new, ExactSum::getRetainedBytes));
+        }
+
+        @Override
+        void serializeObject(ExactSum sum, ByteWriter target) {
+            sum.writeTo(target);
+        }
+
+        @Override
+        void addSerialized(ExactSum sum, ByteReader source) {
+            sum.addFrom(source);
         }
     }
 }

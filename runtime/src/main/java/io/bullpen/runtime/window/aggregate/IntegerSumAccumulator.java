@@ -1,33 +1,36 @@
 package io.bullpen.runtime.window.aggregate;
-
-import io.bullpen.data.Decimals;
-import io.bullpen.data.SqlType;
-import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
-import java.util.List;
 import java.util.function.IntToLongFunction;
 
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.data.Decimals;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
 /**
- * Sums integers or unscaled decimals in 192 bits, which no number of rows can overflow. A group's word is a signed
- * 64-bit sum. Multiples of 2^64 go to a 128-bit <em>upper part</em>, which exists only once it is needed.
+ * Sums integers or unscaled decimals in 192 bits, which no number of rows can overflow. The sum is
+ * {@code low + middle * 2^64 + top * 2^128}, in which all three words are signed. Only {@code low} is among the group's
+ * words, and the others take memory once some group needs them.
  *
  * <p>The partial is {@code #sum + #carry * 2^128}. Only an argument beyond 64 bits has the second column.
  */
 final class IntegerSumAccumulator implements Accumulator {
-    private static final int UPPER_PART_BYTES = 32;
-
     private final Expression argument;
     private final GroupStore store;
     private final PresenceBit presence;
-private final int offset;
-    private final GroupObjects<UpperPart> upperParts = new GroupObjects<>(UpperPart::new, _ -> UPPER_PART_BYTES);
+    private final int offset;
+
+    /** The middle and top words of each group. Those beyond the end of the array are 0. */
+    private long[] upperWords = {};
 
     IntegerSumAccumulator(Expression argument, GroupStore store) {
         this.argument = argument;
         this.store = store;
         presence = store.reservePresenceBit();
-offset = store.reserveWords(0);
+        offset = store.reserveWords(0);
     }
 
     @Override
@@ -51,20 +54,22 @@ offset = store.reserveWords(0);
     }
 
     void addWord(long[] state, int index, long word) {
-        long sum = state[index] + word;
-        if (((state[index] ^ sum) & (word ^ sum)) < 0) {
-            upperParts.getOrCreateObject(index / store.getStride()).add(Long.signum(word));
+        long previous = state[index];
+        state[index] = previous + word;
+        if (overflowsLong(previous, word)) {
+            addToMiddle(index / store.getStride(), Long.signum(word));
         }
-        state[index] = sum;
-        
     }
-
-
 
     @Override
     public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        if (inputs[0].isWide()) {
-            addHighWords(inputs[0], groups, rowCount);
+        Vector values = inputs[0];
+        for (int row = 0; values.isWide() && row < rowCount; row++) {
+            if (values.getMark(row) == Vector.PRESENT) {
+                addToMiddle(groups[row], values.getHighWord(row));
+                // The low word was added as a signed number.
+                addToMiddle(groups[row], values.getWords()[row] >>> 63);
+            }
         }
     }
 
@@ -75,7 +80,8 @@ offset = store.reserveWords(0);
             long[] carries = partials[1].getWords();
             for (int row = 0; row < rowCount; row++) {
                 if (carries[row] != 0) {
-                    upperParts.getOrCreateObject(groups[row]).high += carries[row];
+                    int index = reserveUpperWords(groups[row]);
+                    upperWords[index + 1] += carries[row];
                 }
             }
         }
@@ -83,19 +89,17 @@ offset = store.reserveWords(0);
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
-        long[] sums = partials[0].getWords();
-        for (int row = 0; row < rowCount; row++) {
-            long low = getLowWord(groups[row]);
-            UpperPart upper = upperParts.findObject(groups[row]);
-            if (upper != null) {
-                partials[0].setWide(row, upper.getHighWord(low), low);
-            } else if (store.isPresent(presence, groups[row])) {
-                sums[row] = low;
-            } else {
-                partials[0].setMark(row, Vector.NULL);
-            }
+        Vector sums = partials[0];
+        store.markAbsentRows(presence, groups, rowCount, sums);
+        store.gatherWords(offset, groups, rowCount, sums);
+        if (partials.length > 1) {
+            partials[1].fillRows(rowCount, 0);
+        }
+        for (int row = 0; upperWords.length > 0 && row < rowCount; row++) {
+            long low = sums.getWords()[row];
+            sums.setWide(row, getHighWord(groups[row], low), low);
             if (partials.length > 1) {
-                partials[1].getWords()[row] = upper == null ? 0 : upper.getCarry(low);
+                partials[1].getWords()[row] = getCarry(groups[row], low);
             }
         }
     }
@@ -104,66 +108,68 @@ offset = store.reserveWords(0);
     void writeQuotients(int[] groups, int rowCount, IntToLongFunction divisors, Vector target) {
         int scale = argument.type().scale();
         for (int row = 0; row < rowCount; row++) {
-            long divisor = divisors.applyAsLong(groups[row]);
-            UpperPart upper = upperParts.findObject(groups[row]);
-            long low = getLowWord(groups[row]);
-            long high = upper == null ? low >> 63 : upper.getHighWord(low);
-            if (divisor == 0 || !store.isPresent(presence, groups[row])) {
+            int group = groups[row];
+            long divisor = divisors.applyAsLong(group);
+            long low = store.getWord(group, offset);
+            if (divisor == 0 || !store.isPresent(presence, group)) {
                 target.setMark(row, Vector.NULL);
             } else {
-                Decimals.divideSum(upper == null ? 0 : upper.getCarry(low), high, low, scale, divisor, target, row);
+                Decimals.divideSum(getCarry(group, low), getHighWord(group, low), low, scale, divisor, target, row);
             }
         }
     }
 
     @Override
     public void removeObjects(int[] groups, int groupCount) {
-        upperParts.removeObjects(groups, groupCount);
+        for (int i = 0; upperWords.length > 0 && i < groupCount; i++) {
+            if (hasUpperWords(groups[i])) {
+                upperWords[2 * groups[i]] = 0;
+                upperWords[2 * groups[i] + 1] = 0;
+            }
+        }
     }
 
     @Override
     public long getRetainedBytes() {
-        return upperParts.getRetainedBytes();
+        return (long) upperWords.length * Long.BYTES;
     }
 
-    private long getLowWord(int group) {
-        return store.getWords()[group * store.getStride() + offset];
+    private void addToMiddle(int group, long addend) {
+        int index = reserveUpperWords(group);
+        if (overflowsLong(upperWords[index], addend)) {
+            upperWords[index + 1] += Long.signum(addend);
+        }
+        upperWords[index] += addend;
     }
 
-
-
-    private void addHighWords(Vector values, int[] groups, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            long signExtension = values.getWords()[row] >> 63;
-            if (values.getMark(row) == Vector.PRESENT && values.getHighWord(row) != signExtension) {
-                UpperPart upper = upperParts.getOrCreateObject(groups[row]);
-                upper.add(values.getHighWord(row));
-                upper.add(-signExtension);
-            }
+    /** Returns the index of the group's middle word. May replace {@code upperWords}. */
+    private int reserveUpperWords(int group) {
+        if (!hasUpperWords(group)) {
+            upperWords = LongArrays.grow(upperWords, 2 * group + 2);
         }
+        return 2 * group;
     }
 
-    /** The number {@code high * 2^64 + low}, in which both words are signed. */
-    private static final class UpperPart {
-        private long low;
-        private long high;
+    private boolean hasUpperWords(int group) {
+        return 2 * group + 1 < upperWords.length;
+    }
 
-        void add(long addend) {
-            long sum = low + addend;
-            if (((low ^ sum) & (addend ^ sum)) < 0) {
-                high += Long.signum(addend);
-            }
-            low = sum;
-        }
+    /** Returns bits 64 to 127 of the whole sum. */
+    private long getHighWord(int group, long low) {
+        return (hasUpperWords(group) ? upperWords[2 * group] : 0) + (low >> 63);
+    }
 
-        /** Returns bits 64 to 127 of the whole sum. */
-        long getHighWord(long lowWord) {
-            return low + (lowWord >> 63);
+    /** Returns the multiple of 2^128 by which the whole sum differs from its low 128 bits, read as signed. */
+    private long getCarry(int group, long low) {
+        if (!hasUpperWords(group)) {
+            return 0;
         }
+        long top = upperWords[2 * group + 1];
+        return getHighWord(group, low) > upperWords[2 * group] ? top - 1 : top;
+    }
 
-        /** Returns the multiple of 2^128 by which the whole sum differs from its low 128 bits, read as signed. */
-        long getCarry(long lowWord) {
-            return getHighWord(lowWord) > low ? high - 1 : high;
-        }
+    private static boolean overflowsLong(long left, long right) {
+        long sum = left + right;
+        return ((left ^ sum) & (right ^ sum)) < 0;
     }
 }

@@ -18,8 +18,12 @@ final class MomentsAccumulator extends ObjectAccumulator<ExactMoments> {
     }
 
     @Override
-    void addValue(ExactMoments moments, Vector values, int row) {
-        moments.addValue(values, row, 1);
+    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            if (inputs[0].getMark(row) == Vector.PRESENT) {
+                objects.getOrCreateObject(groups[row]).addValue(inputs[0], row, 1);
+            }
+        }
     }
 
     @Override

@@ -23,7 +23,7 @@ abstract class ObjectAccumulator<T> implements Accumulator {
         this.objects = objects;
     }
 
-    abstract void addValue(T object, Vector values, int row);
+    
 
     abstract void serializeObject(T object, ByteWriter target);
 
@@ -39,14 +39,7 @@ abstract class ObjectAccumulator<T> implements Accumulator {
         return List.of(argument);
     }
 
-    @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            if (inputs[0].getMark(row) == Vector.PRESENT) {
-                addValue(objects.getOrCreateObject(groups[row]), inputs[0], row);
-            }
-        }
-    }
+
 
     @Override
     public final void addPartials(Vector[] partials, int[] groups, int rowCount) {
