@@ -48,7 +48,7 @@ final class CumulativeAssembler implements WindowAssembler {
 
     private void mergePane(Pane pane, Pane total) {
         for (GroupBatch batch : pane.getBatches()) {
-            total.getOrCreateGroups(batch.getKeyIds(), batch.size(), totalGroups);
+            table.getOrCreateGroups(total, batch.getKeyIds(), batch.size(), totalGroups);
             table.getAggregates().mergeGroups(AggregateTable.Scope.ALL, batch.getGroups(), totalGroups, batch.size());
             snapshots.markChanged(totalGroups, batch.size());
         }

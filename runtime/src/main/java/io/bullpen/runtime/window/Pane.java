@@ -1,31 +1,34 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
  * The groups of one pane, by key ID. An array indexes the low IDs and a hash map the others. The array grows only in
- * proportion to the number of groups, so a step over many nearly empty panes stays cheap.
+ * proportion to the number of rows, so a step over many nearly empty panes stays cheap.
  */
 final class Pane {
-    private static final long MAX_SLOTS_PER_GROUP = 32;
+    private static final long MAX_SLOTS_PER_GROUP = 64;
     private static final long BYTES_PER_GROUP = 2L * Integer.BYTES;
 
     private final long index;
     private final AggregateTable aggregates;
     private final List<GroupBatch> batches = new ArrayList<>(1);
-    private int[] denseGroups = {};
+    private int[] denseGroups;
     private @Nullable Int2IntOpenHashMap sparseGroups;
     private int groupCount;
 
-    Pane(long index, AggregateTable aggregates) {
+    /** Takes ownership of {@code denseGroups}, which has any length and holds only zeros. */
+    Pane(long index, AggregateTable aggregates, int[] denseGroups) {
         this.index = index;
         this.aggregates = aggregates;
+        this.denseGroups = denseGroups;
     }
 
     long getIndex() {
@@ -49,7 +52,20 @@ final class Pane {
         return group != AggregateTable.EMPTY_GROUP ? group : createGroup(keyId);
     }
 
-    /** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
+    /** Prepares for {@code rowCount} rows whose key IDs are below {@code keyCount}. */
+    void reserveKeys(int keyCount, int rowCount) {
+        if (keyCount <= denseGroups.length || keyCount > MAX_SLOTS_PER_GROUP * (groupCount + rowCount)) {
+            return;
+        }
+        denseGroups = IntArrays.grow(denseGroups, keyCount);
+        if (sparseGroups != null) {
+            rebuildIndex();
+        }
+    }
+
+    /**
+     * Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses.
+     */
     void getOrCreateGroups(int[] keyIds, int rowCount, int[] groups) {
         int[] dense = denseGroups;
         for (int row = 0; row < rowCount; row++) {
@@ -60,19 +76,28 @@ final class Pane {
         }
     }
 
-    void renumberKeys(IntUnaryOperator newKeyIds) {
-        for (GroupBatch batch : batches) {
-            for (int i = 0; i < batch.size(); i++) {
-                batch.getKeyIds()[i] = newKeyIds.applyAsInt(batch.getKeyIds()[i]);
-            }
-        }
-        denseGroups = new int[denseGroups.length];
+    /** Indexes the groups again by the key IDs in {@link #getBatches}, which the caller may have replaced. */
+    void rebuildIndex() {
+        Arrays.fill(denseGroups, AggregateTable.EMPTY_GROUP);
         sparseGroups = null;
         for (GroupBatch batch : batches) {
             for (int i = 0; i < batch.size(); i++) {
                 indexGroup(batch.getKeyIds()[i], batch.getGroups()[i]);
             }
         }
+    }
+
+    /** Releases all groups, and returns the emptied array for another pane. */
+    int[] releaseGroups() {
+        for (GroupBatch batch : batches) {
+            aggregates.releaseGroups(batch.getGroups(), batch.size());
+            for (int i = 0; i < batch.size(); i++) {
+                if (batch.getKeyIds()[i] < denseGroups.length) {
+                    denseGroups[batch.getKeyIds()[i]] = AggregateTable.EMPTY_GROUP;
+                }
+            }
+        }
+        return denseGroups;
     }
 
     long getRetainedBytes() {
@@ -91,22 +116,10 @@ final class Pane {
         if (groupCount++ % GroupBatch.CAPACITY == 0) {
             batches.add(new GroupBatch());
         }
-        if (keyId >= denseGroups.length && 2L * keyId < groupCount * MAX_SLOTS_PER_GROUP) {
-            growDenseIndex(2 * keyId + 1);
-        }
         int group = aggregates.allocateGroup();
         batches.getLast().addGroup(keyId, group);
         indexGroup(keyId, group);
         return group;
-    }
-
-    private void growDenseIndex(int length) {
-        denseGroups = Arrays.copyOf(denseGroups, length);
-        Int2IntOpenHashMap previous = sparseGroups;
-        if (previous != null) {
-            sparseGroups = new Int2IntOpenHashMap(previous.size());
-            previous.int2IntEntrySet().fastForEach(entry -> indexGroup(entry.getIntKey(), entry.getIntValue()));
-        }
     }
 
     private void indexGroup(int keyId, int group) {

@@ -30,6 +30,11 @@ table = new PaneTable(new PaneGrid(plan.paneNanos(), 0), plan.keys(), aggregates
     }
 
     @Override
+    public void beginStep(Step step) {
+        table.beginStep(step);
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         table.addBatch(rowCount, input);
     }

@@ -1,5 +1,9 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.Step;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
@@ -32,6 +36,10 @@ final class PaneTable {
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
+    
+    private int[] spareDenseGroups = IntArrays.EMPTY_ARRAY;
+    private long stepFirstPaneIndex = Long.MIN_VALUE;
+    private long stepLastPaneIndex = Long.MAX_VALUE;
 
     PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, AggregateTable aggregates, InputBinder binder) {
         this.grid = grid;
@@ -44,6 +52,7 @@ final class PaneTable {
         borrower = binder.getPool().createBorrower();
         keyIdBuffer = borrower.bindIndexArray();
         groupBuffer = borrower.bindIndexArray();
+
     }
 
     PaneGrid getGrid() {
@@ -58,28 +67,29 @@ final class PaneTable {
         return aggregates;
     }
 
-    /** Passes the group of each row of the current batch to {@code input}. */
+    void beginStep(Step step) {
+        stepFirstPaneIndex = grid.getPaneIndex(step.start().timeNanos());
+        stepLastPaneIndex = grid.getPaneIndex(step.end().timeNanos());
+    }
+
+    /** Passes the group of each row of the current batch to {@code input}. A step within one pane reads no times. */
     void addBatch(int rowCount, AggregateTable.Input input) {
-        input.addBatch(assignGroups(rowCount), rowCount);
+        int[] keyIds = keyIdBuffer.get();
+        int[] groups = groupBuffer.get();
+        keys.internKeys(keyColumns.readVectors(), rowCount, keyIds);
+        if (stepFirstPaneIndex == stepLastPaneIndex) {
+            getOrCreateGroups(getOrCreatePane(stepFirstPaneIndex), keyIds, rowCount, groups);
+        } else {
+            assignByTime(timeColumn.read().getWords(), keyIds, rowCount, groups);
+        }
+        input.addBatch(groups, rowCount);
         borrower.returnBuffers();
     }
 
-    private int[] assignGroups(int rowCount) {
-        int[] rowKeyIds = keyIdBuffer.get();
-        int[] rowGroups = groupBuffer.get();
-        keys.internKeys(keyColumns.readVectors(), rowCount, rowKeyIds);
-        long[] times = timeColumn.read().getWords();
-        Pane pane = getOrCreatePane(grid.getPaneIndex(times[0]));
-        if (containsAll(pane, times, rowCount)) {
-            pane.getOrCreateGroups(rowKeyIds, rowCount, rowGroups);
-            return rowGroups;
-        }
-        for (int row = 0; row < rowCount; row++) {
-            long paneIndex = grid.getPaneIndex(times[row]);
-            pane = paneIndex == pane.getIndex() ? pane : getOrCreatePane(paneIndex);
-            rowGroups[row] = pane.getOrCreateGroup(rowKeyIds[row]);
-        }
-        return rowGroups;
+    /** Sets {@code groups[i]} to the group of {@code pane} for {@code keyIds[i]}. */
+    void getOrCreateGroups(Pane pane, int[] keyIds, int rowCount, int[] groups) {
+        pane.reserveKeys(keys.size(), rowCount);
+        pane.getOrCreateGroups(keyIds, rowCount, groups);
     }
 
     boolean isEmpty() {
@@ -103,7 +113,8 @@ final class PaneTable {
     Pane getOrCreatePane(long paneIndex) {
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
-            pane = new Pane(paneIndex, aggregates);
+            pane = new Pane(paneIndex, aggregates, spareDenseGroups);
+spareDenseGroups = IntArrays.EMPTY_ARRAY;
             panes.put(paneIndex, pane);
         }
         return pane;
@@ -111,9 +122,7 @@ final class PaneTable {
 
     void removePane(Pane pane) {
         panes.remove(pane.getIndex());
-        for (GroupBatch batch : pane.getBatches()) {
-            aggregates.releaseGroups(batch.getGroups(), batch.size());
-        }
+        spareDenseGroups = pane.releaseGroups();
     }
 
     /**
@@ -134,7 +143,12 @@ final class PaneTable {
         }
         int[] usedIds = used.stream().toArray();
         keys.retainKeys(usedIds, usedIds.length);
-        getPanes().forEach(pane -> pane.renumberKeys(keyId -> Arrays.binarySearch(usedIds, keyId)));
+        getPanes().forEach(pane -> {
+for (GroupBatch batch : pane.getBatches()) {
+for (int i = 0; i < batch.size(); i++) {
+batch.getKeyIds()[i] = Arrays.binarySearch(usedIds, batch.getKeyIds()[i]);
+}}
+pane.rebuildIndex();});
         return true;
     }
 
@@ -144,13 +158,34 @@ final class PaneTable {
                 + getPanes().stream().mapToLong(Pane::getRetainedBytes).sum();
     }
 
-    private boolean containsAll(Pane pane, long[] times, int rowCount) {
+
+
+    private void assignByTime(long[] times, int[] keyIds, int rowCount, int[] groups) {
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
         for (int row = 0; row < rowCount; row++) {
             earliest = Math.min(earliest, times[row]);
             latest = Math.max(latest, times[row]);
         }
-        return grid.getPaneIndex(earliest) == pane.getIndex() && grid.getPaneIndex(latest) == pane.getIndex();
+        Pane first = getOrCreatePane(grid.getPaneIndex(earliest));
+        Pane last = getOrCreatePane(grid.getPaneIndex(latest));
+        if (first.getIndex() == last.getIndex()) {
+            getOrCreateGroups(first, keyIds, rowCount, groups);
+            return;
+        }
+        first.reserveKeys(keys.size(), rowCount);
+        last.reserveKeys(keys.size(), rowCount);
+        long firstEndNanos = grid.getStartNanos(first.getIndex() + 1);
+        long lastStartNanos = grid.getStartNanos(last.getIndex());
+        for (int row = 0; row < rowCount; row++) {
+            Pane pane = times[row] < firstEndNanos ? first : last;
+            if (Long.compareUnsigned(times[row] - firstEndNanos, lastStartNanos - firstEndNanos) < 0) {
+                pane = getOrCreatePane(grid.getPaneIndex(times[row]));
+                pane.reserveKeys(keys.size(), 1);
+            }
+            groups[row] = pane.getOrCreateGroup(keyIds[row]);
+        }
     }
+
+
 }

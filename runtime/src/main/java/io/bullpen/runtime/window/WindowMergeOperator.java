@@ -58,6 +58,11 @@ table = new PaneTable(grid, plan.keys(), aggregates, binder);
     }
 
     @Override
+    public void beginStep(Step step) {
+        table.beginStep(step);
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         table.addBatch(rowCount, (groups, _) -> {
             input.addBatch(groups, rowCount);

@@ -128,6 +128,7 @@ final class WindowSnapshots {
             int[] groups = new int[rows.length];
             for (int i = 0; i < rows.length; i++) {
                 Pane pane = table.getOrCreatePane(paneIndex);
+pane.reserveKeys(table.getKeys().size(), rows.length - i);
                 if (pane.findGroup(keyIds[i]) == AggregateTable.EMPTY_GROUP) {
                     groups[newRows.size()] = pane.getOrCreateGroup(keyIds[i]);
                     newRows.add(rows[i]);

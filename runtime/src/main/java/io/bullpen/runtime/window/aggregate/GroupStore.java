@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
+import java.util.BitSet;
+
 import io.bullpen.data.Vector;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -7,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
- * The fixed-width state of all groups. The words of a group are adjacent, so a rare key costs two or three cache
+ * The fixed-width state of all groups. The words of a group are adjacent, so a rare key costs one or two cache
  * misses in all, and not one per accumulator.
  */
 final class GroupStore {
@@ -16,10 +18,14 @@ final class GroupStore {
     /** A smaller store has fewer cache lines than a batch has rows. */
     private static final int MIN_PREFETCHED_WORDS = 1 << 12;
 
-    private final IntArrayList freeGroups = new IntArrayList();
+    private final BitSet usedGroups = new BitSet();
     private long[] initialWords = {};
     private long[] words = {};
     private int peakGroupCount;
+
+/** No group below it is free. */
+private int searchStart;
+
 private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchGroups}. */
@@ -86,14 +92,20 @@ private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
         return peakGroupCount;
     }
 
+    /** Returns the lowest free group, so that a pane's groups ascend in memory in the order of their creation. */
     int allocateGroup() {
-        int group = freeGroups.isEmpty() ? appendGroup() : freeGroups.popInt();
+        int group = usedGroups.nextClearBit(searchStart);
+        usedGroups.set(group);
+        searchStart = group + 1;
+        if (group == peakGroupCount) {
+            words = LongArrays.grow(words, Math.multiplyExact(++peakGroupCount, getStride()));
+        }
         resetGroup(group);
         return group;
     }
 
     /**
-     * Loads every cache line of {@code groups}. Java has no prefetch instruction, but the misses of a loop without
+     * Loads both ends of each of {@code groups}. Java has no prefetch instruction, but the misses of a loop without
      * stores or unpredictable branches overlap.
      */
     void prefetchGroups(int[] groups, int groupCount) {
@@ -102,11 +114,10 @@ private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
         }
         int stride = getStride();
         long bits = 0;
-        for (int offset = stride - 1; offset > -WORDS_PER_CACHE_LINE && stride > 0; offset -= WORDS_PER_CACHE_LINE) {
-            for (int i = 0; i < groupCount; i++) {
-                bits |= words[groups[i] * stride + Math.max(offset, 0)];
-            }
-        }
+        for (int i = 0; i < groupCount; i++) {
+int start = groups[i] * stride;
+bits |= words[start] | words[start + stride - 1];
+}
         prefetchedBits = bits;
     }
 
@@ -115,15 +126,15 @@ private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
     }
 
     void releaseGroups(int[] groups, int groupCount) {
-        freeGroups.addElements(freeGroups.size(), groups, 0, groupCount);
+        for (int i = 0; i < groupCount; i++) {
+usedGroups.clear(groups[i]);
+searchStart = Math.min(searchStart, groups[i]);
+}
     }
 
     long getRetainedBytes() {
-        return (long) words.length * Long.BYTES + (long) freeGroups.elements().length * Integer.BYTES;
+        return (long) words.length * Long.BYTES + usedGroups.size() / Byte.SIZE;
     }
 
-    private int appendGroup() {
-        words = LongArrays.grow(words, Math.multiplyExact(peakGroupCount + 1, getStride()));
-        return peakGroupCount++;
-    }
+
 }
