@@ -37,7 +37,7 @@ final class CumulativeAssembler implements WindowAssembler {
                 mergePane(pane, total);
             }
             long startIndex = total.getIndex() - Math.floorMod(total.getIndex() - originIndex, panesPerPeriod);
-            for (GroupBatch batch : total.getBatches()) {
+            for (GroupBatch batch : total.listBatches()) {
                 consumer.acceptGroups(batch, startIndex, endIndex);
             }
             if (endIndex - startIndex == panesPerPeriod) {
@@ -47,7 +47,7 @@ final class CumulativeAssembler implements WindowAssembler {
     }
 
     private void mergePane(Pane pane, Pane total) {
-        for (GroupBatch batch : pane.getBatches()) {
+        for (GroupBatch batch : pane.listBatches()) {
             table.getOrCreateGroups(total, batch.getKeyIds(), batch.size(), totalGroups);
             table.getAggregates().mergeGroups(AggregateTable.Scope.ALL, batch.getGroups(), totalGroups, batch.size());
             snapshots.markChanged(totalGroups, batch.size());

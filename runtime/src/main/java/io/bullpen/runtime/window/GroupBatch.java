@@ -12,13 +12,13 @@ final class GroupBatch {
     private int size;
 
     GroupBatch() {
-        this(new int[0], new int[0]);
+        this(new int[0], new int[0], 0);
     }
 
-    GroupBatch(int[] keyIds, int[] groups) {
+    GroupBatch(int[] keyIds, int[] groups, int size) {
         this.keyIds = keyIds;
         this.groups = groups;
-        size = keyIds.length;
+        this.size = size;
     }
 
     int[] getKeyIds() {

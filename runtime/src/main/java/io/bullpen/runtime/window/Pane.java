@@ -2,134 +2,164 @@ package io.bullpen.runtime.window;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
- * The groups of one pane, by key ID. An array indexes the low IDs and a hash map the others. The array grows only in
- * proportion to the number of rows, so a step over many nearly empty panes stays cheap.
+ * The groups of one pane, by key ID. The lowest IDs, which frequent keys tend to have, are <em>direct</em>: their groups
+ * are allocated in advance as one range, so they need no lookup, and rows in key order visit memory in ascending order.
+ * The groups of the other keys are created on demand and indexed.
  */
 final class Pane {
-    private static final long MAX_SLOTS_PER_GROUP = 64;
+    /** The direct range extends over the IDs of which at least one in this many is in use. */
+    private static final int MAX_DIRECT_SLOTS_PER_KEY = 4;
+
     private static final long BYTES_PER_GROUP = 2L * Integer.BYTES;
 
     private final long index;
     private final AggregateTable aggregates;
-    private final List<GroupBatch> batches = new ArrayList<>(1);
-    private int[] denseGroups;
-    private @Nullable Int2IntOpenHashMap sparseGroups;
-    private int groupCount;
+    private final int expectedIndexedCount;
+    private final int firstDirectGroup;
+    private boolean[] usedDirectKeys;
+    private GroupIndex indexedGroups = new GroupIndex();
+    private List<GroupBatch> indexedBatches = new ArrayList<>();
+    private int indexedCount;
 
-    /** Takes ownership of {@code denseGroups}, which has any length and holds only zeros. */
-    Pane(long index, AggregateTable aggregates, int[] denseGroups) {
+    /** How a pane is laid out for the keys that it expects. */
+    record Layout(int directCount, int indexedCount) {
+        static final Layout EMPTY = new Layout(0, 0);
+    }
+
+    Pane(long index, AggregateTable aggregates, Layout layout) {
         this.index = index;
         this.aggregates = aggregates;
-        this.denseGroups = denseGroups;
+        expectedIndexedCount = layout.indexedCount();
+        firstDirectGroup = aggregates.allocateGroups(layout.directCount());
+        usedDirectKeys = new boolean[layout.directCount()];
     }
 
     long getIndex() {
         return index;
     }
 
-    List<GroupBatch> getBatches() {
+    /** Returns the groups of the keys that the pane has. */
+    List<GroupBatch> listBatches() {
+        List<GroupBatch> batches = new ArrayList<>();
+        int keyId = 0;
+        while (keyId < usedDirectKeys.length) {
+            int[] keyIds = new int[Math.min(GroupBatch.CAPACITY, usedDirectKeys.length - keyId)];
+            int[] groups = new int[keyIds.length];
+            int size = 0;
+            for (; keyId < usedDirectKeys.length && size < keyIds.length; keyId++) {
+                keyIds[size] = keyId;
+                groups[size] = firstDirectGroup + keyId;
+                size += usedDirectKeys[keyId] ? 1 : 0;
+            }
+            if (size > 0) {
+                batches.add(new GroupBatch(keyIds, groups, size));
+            }
+        }
+        batches.addAll(indexedBatches);
         return batches;
     }
 
-    /** Returns the group of the key, or {@link AggregateTable#EMPTY_GROUP}. */
-    int findGroup(int keyId) {
-        if (keyId < denseGroups.length) {
-            return denseGroups[keyId];
-        }
-        return sparseGroups == null ? AggregateTable.EMPTY_GROUP : sparseGroups.get(keyId);
-    }
-
-    int getOrCreateGroup(int keyId) {
-        int group = findGroup(keyId);
-        return group != AggregateTable.EMPTY_GROUP ? group : createGroup(keyId);
+    boolean containsKey(int keyId) {
+        return keyId < usedDirectKeys.length ? usedDirectKeys[keyId] : indexedGroups.findGroup(keyId) != AggregateTable.EMPTY_GROUP;
     }
 
     /** Prepares for {@code rowCount} rows whose key IDs are below {@code keyCount}. */
     void reserveKeys(int keyCount, int rowCount) {
-        if (keyCount <= denseGroups.length || keyCount > MAX_SLOTS_PER_GROUP * (groupCount + rowCount)) {
-            return;
-        }
-        denseGroups = IntArrays.grow(denseGroups, keyCount);
-        if (sparseGroups != null) {
-            rebuildIndex();
+        if (keyCount > usedDirectKeys.length) {
+            indexedGroups.reserveKeys(keyCount, Math.max(expectedIndexedCount, indexedCount + rowCount));
         }
     }
 
-    /**
-     * Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses.
-     */
-    void getOrCreateGroups(int[] keyIds, int rowCount, int[] groups) {
-        int[] dense = denseGroups;
-        for (int row = 0; row < rowCount; row++) {
-            groups[row] = keyIds[row] < dense.length ? dense[keyIds[row]] : AggregateTable.EMPTY_GROUP;
+    int getOrCreateGroup(int keyId) {
+        int group = useGroup(keyId);
+        if (group == AggregateTable.EMPTY_GROUP) {
+            group = aggregates.allocateGroup();
+            addIndexedGroup(keyId, group);
         }
-        for (int row = findEmpty(groups, 0, rowCount); row < rowCount; row = findEmpty(groups, row + 1, rowCount)) {
-            groups[row] = getOrCreateGroup(keyIds[row]);
-        }
-    }
-
-    /** Indexes the groups again by the key IDs in {@link #getBatches}, which the caller may have replaced. */
-    void rebuildIndex() {
-        Arrays.fill(denseGroups, AggregateTable.EMPTY_GROUP);
-        sparseGroups = null;
-        for (GroupBatch batch : batches) {
-            for (int i = 0; i < batch.size(); i++) {
-                indexGroup(batch.getKeyIds()[i], batch.getGroups()[i]);
-            }
-        }
-    }
-
-    /** Releases all groups, and returns the emptied array for another pane. */
-    int[] releaseGroups() {
-        for (GroupBatch batch : batches) {
-            aggregates.releaseGroups(batch.getGroups(), batch.size());
-            for (int i = 0; i < batch.size(); i++) {
-                if (batch.getKeyIds()[i] < denseGroups.length) {
-                    denseGroups[batch.getKeyIds()[i]] = AggregateTable.EMPTY_GROUP;
-                }
-            }
-        }
-        return denseGroups;
-    }
-
-    long getRetainedBytes() {
-        return (long) denseGroups.length * Integer.BYTES + groupCount * BYTES_PER_GROUP;
-    }
-
-    private static int findEmpty(int[] groups, int start, int end) {
-        int row = start;
-        while (row < end && groups[row] != AggregateTable.EMPTY_GROUP) {
-            row++;
-        }
-        return row;
-    }
-
-    private int createGroup(int keyId) {
-        if (groupCount++ % GroupBatch.CAPACITY == 0) {
-            batches.add(new GroupBatch());
-        }
-        int group = aggregates.allocateGroup();
-        batches.getLast().addGroup(keyId, group);
-        indexGroup(keyId, group);
         return group;
     }
 
-    private void indexGroup(int keyId, int group) {
-        if (keyId < denseGroups.length) {
-            denseGroups[keyId] = group;
-            return;
+    /** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
+    void getOrCreateGroups(int[] keyIds, int rowCount, int[] groups) {
+        int signBits = 0;
+        for (int row = 0; row < rowCount; row++) {
+            groups[row] = useGroup(keyIds[row]);
+            signBits |= groups[row] - 1;
         }
-        if (sparseGroups == null) {
-            sparseGroups = new Int2IntOpenHashMap(2);
+        for (int row = 0; signBits < 0 && row < rowCount; row++) {
+            if (groups[row] == AggregateTable.EMPTY_GROUP) {
+                groups[row] = getOrCreateGroup(keyIds[row]);
+            }
         }
-        sparseGroups.put(keyId, group);
+    }
+
+    /** Lets {@code keyRewriter} replace the key IDs of each batch. Afterwards all groups are indexed. */
+    void renumberKeys(Consumer<GroupBatch> keyRewriter) {
+        List<GroupBatch> batches = listBatches();
+        int[] unusedGroups = IntStream.range(0, usedDirectKeys.length).filter(keyId -> !usedDirectKeys[keyId]).map(keyId -> firstDirectGroup + keyId).toArray();
+        aggregates.releaseGroups(unusedGroups, unusedGroups.length);
+        usedDirectKeys = new boolean[0];
+        indexedGroups = new GroupIndex();
+        indexedBatches = new ArrayList<>();
+        indexedCount = 0;
+        for (GroupBatch batch : batches) {
+            keyRewriter.accept(batch);
+            for (int i = 0; i < batch.size(); i++) {
+                addIndexedGroup(batch.getKeyIds()[i], batch.getGroups()[i]);
+            }
+        }
+    }
+
+    /** Releases all groups, and returns the layout that would have been best for this pane. */
+    Layout releaseGroups() {
+        int keyCount = 0;
+        for (GroupBatch batch : listBatches()) {
+            aggregates.releaseGroups(batch.getGroups(), batch.size());
+keyCount += batch.size();
+        }
+        aggregates.releaseEmptyGroups(firstDirectGroup, usedDirectKeys.length);
+        return chooseLayout(keyCount);
+    }
+
+    long getRetainedBytes() {
+        return usedDirectKeys.length + indexedGroups.getRetainedBytes() + indexedCount * BYTES_PER_GROUP;
+    }
+
+    /** Returns the key's group and adds a direct key to the pane, or returns {@link AggregateTable#EMPTY_GROUP}. */
+    private int useGroup(int keyId) {
+        if (keyId >= usedDirectKeys.length) {
+            return indexedGroups.findGroup(keyId);
+        }
+        usedDirectKeys[keyId] = true;
+        return firstDirectGroup + keyId;
+    }
+
+    /** Ends the direct range where the benefit of its used slots most exceeds the cost of all its slots. */
+    private Layout chooseLayout(int keyCount) {
+        int directCount = 0;
+        int directUsedCount = 0;
+        int usedCount = 0;
+        for (int keyId = 0; usedCount < keyCount && keyId < MAX_DIRECT_SLOTS_PER_KEY * keyCount; keyId++) {
+            usedCount += containsKey(keyId) ? 1 : 0;
+            if (MAX_DIRECT_SLOTS_PER_KEY * (usedCount - directUsedCount) > keyId - directCount) {
+                directCount = keyId + 1;
+                directUsedCount = usedCount;
+            }
+        }
+        return new Layout(directCount, keyCount - directUsedCount);
+    }
+
+    private void addIndexedGroup(int keyId, int group) {
+        if (indexedCount++ % GroupBatch.CAPACITY == 0) {
+            indexedBatches.add(new GroupBatch());
+        }
+        indexedBatches.getLast().addGroup(keyId, group);
+        indexedGroups.putGroup(keyId, group);
     }
 }

@@ -60,7 +60,7 @@ table = new PaneTable(new PaneGrid(plan.paneNanos(), 0), plan.keys(), aggregates
 
     private void emitOldestPane(long timeNanos) {
         Pane pane = table.getOldestPane();
-        for (GroupBatch batch : pane.getBatches()) {
+        for (GroupBatch batch : pane.listBatches()) {
             table.getAggregates().computePartials(batch.getGroups(), batch.size());
             output.emitBatch(batch, timeNanos);
         }

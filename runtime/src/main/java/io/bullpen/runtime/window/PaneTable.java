@@ -37,7 +37,10 @@ final class PaneTable {
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
     
-    private int[] spareDenseGroups = IntArrays.EMPTY_ARRAY;
+    
+/** That of the last removed pane. Only one pane gets it, because a step may create thousands. */
+private Pane.Layout nextLayout = Pane.Layout.EMPTY;
+
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
 
@@ -113,8 +116,8 @@ final class PaneTable {
     Pane getOrCreatePane(long paneIndex) {
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
-            pane = new Pane(paneIndex, aggregates, spareDenseGroups);
-spareDenseGroups = IntArrays.EMPTY_ARRAY;
+            pane = new Pane(paneIndex, aggregates, nextLayout);
+nextLayout = Pane.Layout.EMPTY;
             panes.put(paneIndex, pane);
         }
         return pane;
@@ -122,7 +125,7 @@ spareDenseGroups = IntArrays.EMPTY_ARRAY;
 
     void removePane(Pane pane) {
         panes.remove(pane.getIndex());
-        spareDenseGroups = pane.releaseGroups();
+        nextLayout = pane.releaseGroups();
     }
 
     /**
@@ -137,18 +140,17 @@ spareDenseGroups = IntArrays.EMPTY_ARRAY;
         }
         BitSet used = new BitSet(keys.size());
         for (Pane pane : getPanes()) {
-            pane.getBatches()
+            pane.listBatches()
                     .forEach(batch ->
                             Arrays.stream(batch.getKeyIds(), 0, batch.size()).forEach(used::set));
         }
         int[] usedIds = used.stream().toArray();
         keys.retainKeys(usedIds, usedIds.length);
         getPanes().forEach(pane -> {
-for (GroupBatch batch : pane.getBatches()) {
+pane.renumberKeys(batch -> {
 for (int i = 0; i < batch.size(); i++) {
 batch.getKeyIds()[i] = Arrays.binarySearch(usedIds, batch.getKeyIds()[i]);
-}}
-pane.rebuildIndex();});
+}});});
         return true;
     }
 

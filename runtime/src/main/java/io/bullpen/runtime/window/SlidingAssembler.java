@@ -92,7 +92,7 @@ final class SlidingAssembler implements WindowAssembler {
         windowGroups = IntArrays.grow(windowGroups, table.getKeys().size());
         frontGroups = IntArrays.grow(frontGroups, table.getKeys().size());
         backGroups = IntArrays.grow(backGroups, table.getKeys().size());
-        for (GroupBatch batch : pane.getBatches()) {
+        for (GroupBatch batch : pane.listBatches()) {
             for (int i = 0; i < batch.size(); i++) {
                 activateKey(batch.getKeyIds()[i]);
             }
@@ -112,7 +112,7 @@ final class SlidingAssembler implements WindowAssembler {
     }
 
     private GroupBatch combineStacks(int[] keyIds) {
-        GroupBatch batch = new GroupBatch(keyIds, new int[keyIds.length]);
+        GroupBatch batch = new GroupBatch(keyIds, new int[keyIds.length], keyIds.length);
         Arrays.setAll(batch.getGroups(), i -> windowGroups[keyIds[i]]);
         aggregates.resetScalars(batch.getGroups(), batch.size());
         aggregates.mergeGroups(Scope.SCALARS, gatherGroups(frontGroups, batch), batch.getGroups(), batch.size());
@@ -127,7 +127,7 @@ final class SlidingAssembler implements WindowAssembler {
         }
         for (Pane pane : evicted) {
             if (pane.getIndex() < backEndIndex) {
-                pane.getBatches()
+                pane.listBatches()
                         .forEach(batch -> aggregates.subtractSets(
                                 batch.getGroups(), gatherGroups(windowGroups, batch), batch.size()));
             }
@@ -143,7 +143,7 @@ final class SlidingAssembler implements WindowAssembler {
     }
 
     private void pushSuffixes(Pane pane) {
-        for (GroupBatch batch : pane.getBatches()) {
+        for (GroupBatch batch : pane.listBatches()) {
             int[] laterGroups = gatherGroups(frontGroups, batch);
             int[] groups = new int[batch.size()];
             for (int i = 0; i < groups.length; i++) {

@@ -75,7 +75,7 @@ final class WindowSnapshots {
         for (Pane pane : table.getPanes()) {
             target.writeVarint(pane.getIndex() - previousIndex);
             previousIndex = pane.getIndex();
-            pane.getBatches().forEach(batch -> writeBlock(target, batch, groupFilter));
+            pane.listBatches().forEach(batch -> writeBlock(target, batch, groupFilter));
             target.writeVarint(0);
         }
         changedGroups.clear();
@@ -129,7 +129,7 @@ final class WindowSnapshots {
             for (int i = 0; i < rows.length; i++) {
                 Pane pane = table.getOrCreatePane(paneIndex);
 pane.reserveKeys(table.getKeys().size(), rows.length - i);
-                if (pane.findGroup(keyIds[i]) == AggregateTable.EMPTY_GROUP) {
+                if (!pane.containsKey(keyIds[i])) {
                     groups[newRows.size()] = pane.getOrCreateGroup(keyIds[i]);
                     newRows.add(rows[i]);
                 }

@@ -47,6 +47,16 @@ public AggregateTable(List<AggregateCall> calls, boolean ordered) {
         return store.allocateGroup();
     }
 
+    /** Allocates consecutive groups, and returns the first. */
+    public int allocateGroups(int groupCount) {
+        return store.allocateGroups(groupCount);
+    }
+
+    /** Releases consecutive groups, each of which is empty or has just been released. */
+    public void releaseEmptyGroups(int firstGroup, int groupCount) {
+        store.releaseEmptyGroups(firstGroup, groupCount);
+    }
+
     public void releaseGroups(int[] groups, int groupCount) {
         accumulators.forEach(shared -> shared.accumulator().removeObjects(groups, groupCount));
         store.releaseGroups(groups, groupCount);

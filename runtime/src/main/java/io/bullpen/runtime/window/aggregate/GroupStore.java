@@ -97,11 +97,19 @@ private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
         int group = usedGroups.nextClearBit(searchStart);
         usedGroups.set(group);
         searchStart = group + 1;
-        if (group == peakGroupCount) {
-            words = LongArrays.grow(words, Math.multiplyExact(++peakGroupCount, getStride()));
-        }
-        resetGroup(group);
+        appendGroups(group + 1);
         return group;
+    }
+
+    /** Allocates the lowest free range of {@code groupCount} groups, and returns its first. */
+    int allocateGroups(int groupCount) {
+        int first = usedGroups.nextClearBit(searchStart);
+        for (int end = usedGroups.nextSetBit(first); end >= 0 && end - first < groupCount; end = usedGroups.nextSetBit(first)) {
+            first = usedGroups.nextClearBit(end);
+        }
+        usedGroups.set(first, first + groupCount);
+        appendGroups(first + groupCount);
+        return first;
     }
 
     /**
@@ -125,11 +133,18 @@ bits |= words[start] | words[start + stride - 1];
         System.arraycopy(initialWords, 0, words, group * initialWords.length, initialWords.length);
     }
 
+    /** Empties the groups now, while they are still in the cache. */
     void releaseGroups(int[] groups, int groupCount) {
         for (int i = 0; i < groupCount; i++) {
+resetGroup(groups[i]);
 usedGroups.clear(groups[i]);
 searchStart = Math.min(searchStart, groups[i]);
 }
+    }
+
+    void releaseEmptyGroups(int firstGroup, int groupCount) {
+        usedGroups.clear(firstGroup, firstGroup + groupCount);
+        searchStart = Math.min(searchStart, firstGroup);
     }
 
     long getRetainedBytes() {
@@ -137,4 +152,11 @@ searchStart = Math.min(searchStart, groups[i]);
     }
 
 
+
+    private void appendGroups(int minGroupCount) {
+        words = LongArrays.grow(words, Math.multiplyExact(minGroupCount, getStride()));
+        while (peakGroupCount < minGroupCount) {
+            resetGroup(peakGroupCount++);
+        }
+    }
 }
