@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.runtime.window.SharedKeyTable;
+
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -44,6 +47,7 @@ final class GraphBuilder {
     private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
+private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
     private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
@@ -87,8 +91,7 @@ final class GraphBuilder {
                 computedRows,
                 profiler,
                 statefulNodes,
-                lookupTables,
-                pathsByQuery);
+                lookupTables, keyTables, pathsByQuery);
     }
 
     private void collectErrorOutputs(PhysicalNode node) {
@@ -187,7 +190,7 @@ final class GraphBuilder {
                 new LookupJoinOperator(
                         join, lookupTables.computeIfAbsent(join.table(), this::loadTable), scope, downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
-            case PhysicalOperator.PaneAggregate pane -> new PaneAggregateOperator(pane, scope, downstream);
+            case PhysicalOperator.PaneAggregate pane -> new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
             case PhysicalOperator.Exchange exchange -> {
                 ExchangeOperator operator = new ExchangeOperator(exchange, scope, downstream, taskIndex, taskCount);
                 stages.getStage(input.getStageIndex()).getExchanges().addExchange(operator);
@@ -204,10 +207,20 @@ final class GraphBuilder {
                 previous == null ? null : previous.statefulNodes().get(node.id());
         StatefulNode stateful = predecessor != null && predecessor.tryReattach(node.operator(), input, downstream)
                 ? predecessor
-                : new StatefulNode(node, input, downstream, predecessor);
-        statefulNodes.put(node.id(), stateful);
+                : new StatefulNode(node, input, downstream, keys -> shareKeyTable(input, keys), predecessor);
+        if (node.operator() instanceof PhysicalOperator.WindowMerge merge) {
+// A reattached operator's table stays available to later plans.
+shareKeyTable(input, merge.keys());
+}
+statefulNodes.put(node.id(), stateful);
         stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
         return stateful.getOperator();
+    }
+
+    private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {
+        var id = new GraphParts.StageKeys(input.getStageIndex(), keys.stream().map(NamedExpression::toReference).toList());
+        SharedKeyTable inherited = previous == null ? null : previous.keyTables().get(id);
+        return keyTables.computeIfAbsent(id, _ -> inherited != null ? inherited : new SharedKeyTable(keys));
     }
 
     private LookupTable loadTable(ReferenceTable table) {

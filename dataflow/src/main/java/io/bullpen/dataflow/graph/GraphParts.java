@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.runtime.window.SharedKeyTable;
+
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.stateless.LookupTable;
 import java.util.List;
@@ -10,6 +13,7 @@ import java.util.Map;
  *
  * @param statefulNodes by node ID; the next plan takes over their state
  * @param lookupTables the joined tables, which the next plan reuses if their rows are unchanged
+ * @param keyTables the key tables of window operators, which the next plan keeps using
  */
 record GraphParts(
         int taskIndex,
@@ -20,5 +24,7 @@ record GraphParts(
         RowCounter computedRows,
         GraphProfiler profiler,
         Map<String, StatefulNode> statefulNodes,
-        Map<ReferenceTable, LookupTable> lookupTables,
-        Map<Integer, QueryPath> pathsByQuery) {}
+        Map<ReferenceTable, LookupTable> lookupTables, Map<StageKeys, SharedKeyTable> keyTables, Map<Integer, QueryPath> pathsByQuery) {
+/** Identifies a shared key table. Each stage has its own, because a task has other keys after an exchange. */
+record StageKeys(int stageIndex, List<ColumnReference> columns) {}
+}

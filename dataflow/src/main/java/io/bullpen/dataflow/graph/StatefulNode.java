@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.function.Function;
+import io.bullpen.runtime.window.SharedKeyTable;
+
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.exchange.Router;
@@ -28,13 +31,13 @@ final class StatefulNode {
     private int remainingDeltaCount;
 
     /** Creates an empty operator, to which {@link #migrateState} later copies the state of {@code predecessor}. */
-    StatefulNode(PhysicalNode node, NodeOutput input, BatchConsumer downstream, @Nullable StatefulNode predecessor) {
+    StatefulNode(PhysicalNode node, NodeOutput input, BatchConsumer downstream, Function<List<NamedExpression>, SharedKeyTable> keyTables, @Nullable StatefulNode predecessor) {
         this.node = node;
         this.predecessor = predecessor;
         links = new OperatorLinks(input, downstream);
         switch (node.operator()) {
             case PhysicalOperator.WindowMerge merge -> {
-                operator = new WindowMergeOperator(merge, links, links);
+                operator = new WindowMergeOperator(merge, keyTables.apply(merge.keys()), links, links);
                 keys = merge.keys().stream().map(NamedExpression::expression).toList();
                 placement = merge.placement();
             }

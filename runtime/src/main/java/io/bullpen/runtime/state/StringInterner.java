@@ -1,5 +1,8 @@
 package io.bullpen.runtime.state;
 
+import java.util.Map;
+import java.util.WeakHashMap;
+
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -23,6 +26,9 @@ public final class StringInterner {
     /** For each code of {@code cachedSource}, the code in {@code dictionary} plus 1, or 0 if it is unknown. */
     private int[] cachedCodes = {};
 
+    /** The {@code cachedCodes} of earlier sources, because the users of a shared interner take turns. */
+    private final Map<StringDictionary, int[]> codesBySource = new WeakHashMap<>();
+
     public StringDictionary getDictionary() {
         return dictionary;
     }
@@ -31,8 +37,9 @@ public final class StringInterner {
     public void internStrings(Vector strings, int rowCount, int[] codes) {
         StringDictionary source = strings.getDictionary();
         if (!source.equals(cachedSource)) {
-            cachedSource = source;
-            cachedCodes = new int[0];
+            codesBySource.put(cachedSource, cachedCodes);
+cachedSource = source;
+cachedCodes = codesBySource.getOrDefault(source, IntArrays.EMPTY_ARRAY);
         }
         cachedCodes = IntArrays.grow(cachedCodes, source.size());
         long[] words = strings.getWords();

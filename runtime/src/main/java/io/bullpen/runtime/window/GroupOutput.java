@@ -23,14 +23,13 @@ final class GroupOutput {
     private long batchNumber;
 
     /** Defines the key, time and sequence columns. */
-    GroupOutput(List<NamedExpression> keyColumns, KeyTable keys, BatchConsumer downstream) {
+    GroupOutput(List<NamedExpression> keyColumns, PaneTable table, BatchConsumer downstream) {
         this.downstream = downstream;
         for (int i = 0; i < keyColumns.size(); i++) {
             int keyIndex = i;
             defineColumn(
-                    new ColumnReference(
-                            keyColumns.get(i).name(), keys.getColumn(i).getType()),
-                    (groups, target) -> target.gather(keys.getColumn(keyIndex), groups.getKeyIds(), groups.size()));
+                    keyColumns.get(i).toReference(),
+                    (groups, target) -> target.gather(table.getKeys().getColumn(keyIndex), groups.getKeyIds(), groups.size()));
         }
         defineColumn(PhysicalOperator.TIME, (groups, target) -> target.fillRows(groups.size(), timeNanos));
         defineColumn(PhysicalOperator.SEQUENCE, (groups, target) -> target.fillRows(groups.size(), SEQUENCE));

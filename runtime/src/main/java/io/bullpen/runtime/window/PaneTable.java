@@ -24,11 +24,10 @@ import java.util.function.Supplier;
 
 /** Finds the group of a row from its key and time. It holds only the panes that have a row. */
 final class PaneTable {
-    private static final int MIN_COMPACTION_KEY_COUNT = 1 << 16;
-    private static final long MAX_KEYS_PER_GROUP = 4;
+    
 
     private final PaneGrid grid;
-    private final KeyTable keys;
+    private final SharedKeyTable sharedKeys;
     private final AggregateTable aggregates;
     private final BoundColumns keyColumns;
     private final ColumnReader timeColumn;
@@ -36,6 +35,7 @@ final class PaneTable {
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
+private KeyTable keys;
     
     
 /** That of the last removed pane. Only one pane gets it, because a step may create thousands. */
@@ -44,13 +44,12 @@ private Pane.Layout nextLayout = Pane.Layout.EMPTY;
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
 
-    PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, AggregateTable aggregates, InputBinder binder) {
+    PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, SharedKeyTable sharedKeys, AggregateTable aggregates, InputBinder binder) {
         this.grid = grid;
-        List<Expression> keyExpressions =
-                namedKeys.stream().map(NamedExpression::expression).toList();
-        keys = new KeyTable(keyExpressions.stream().map(Expression::type).toList());
+        this.sharedKeys = sharedKeys;
+keys = sharedKeys.getCurrentTable(0);
         this.aggregates = aggregates;
-        keyColumns = new BoundColumns(keyExpressions, binder);
+        keyColumns = new BoundColumns(namedKeys.stream().map(NamedExpression::expression).toList(), binder);
         timeColumn = binder.bind(PhysicalOperator.TIME);
         borrower = binder.getPool().createBorrower();
         keyIdBuffer = borrower.bindIndexArray();
@@ -62,6 +61,7 @@ private Pane.Layout nextLayout = Pane.Layout.EMPTY;
         return grid;
     }
 
+    /** Returns the table to which key IDs refer until the next {@link #compactKeys}. */
     KeyTable getKeys() {
         return keys;
     }
@@ -128,34 +128,20 @@ nextLayout = Pane.Layout.EMPTY;
         nextLayout = pane.releaseGroups();
     }
 
-    /**
-     * Removes the keys that are in no pane once they far outnumber the groups. Until then they stay, because most keys
-     * return in the next pane.
-     *
-     * @return true if key IDs changed
-     */
+    /** Moves the keys that are in a pane to the shared table if that was replaced, and returns true if so. */
     boolean compactKeys() {
-        if (keys.size() < MIN_COMPACTION_KEY_COUNT + MAX_KEYS_PER_GROUP * aggregates.getPeakGroupCount()) {
+        KeyTable previous = keys;
+        keys = sharedKeys.getCurrentTable(aggregates.getPeakGroupCount());
+        if (keys.equals(previous)) {
             return false;
         }
-        BitSet used = new BitSet(keys.size());
-        for (Pane pane : getPanes()) {
-            pane.listBatches()
-                    .forEach(batch ->
-                            Arrays.stream(batch.getKeyIds(), 0, batch.size()).forEach(used::set));
-        }
-        int[] usedIds = used.stream().toArray();
-        keys.retainKeys(usedIds, usedIds.length);
-        getPanes().forEach(pane -> {
-pane.renumberKeys(batch -> {
-for (int i = 0; i < batch.size(); i++) {
-batch.getKeyIds()[i] = Arrays.binarySearch(usedIds, batch.getKeyIds()[i]);
-}});});
+        getPanes().forEach(pane -> pane.renumberKeys(batch -> sharedKeys.copyKeys(previous, batch)));
         return true;
     }
 
+    /** Includes at most a key per group, so that a query's size does not depend on the keys of other queries. */
     long getRetainedBytes() {
-        return keys.getRetainedBytes()
+        return keys.getRetainedBytes() * Math.min(keys.size(), aggregates.getPeakGroupCount()) / Math.max(keys.size(), 1)
                 + aggregates.getRetainedBytes()
                 + getPanes().stream().mapToLong(Pane::getRetainedBytes).sum();
     }

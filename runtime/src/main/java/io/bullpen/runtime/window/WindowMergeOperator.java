@@ -30,17 +30,17 @@ public final class WindowMergeOperator implements StatefulOperator {
     private long windowStartIndex;
     private long windowEndIndex;
 
-    public WindowMergeOperator(PhysicalOperator.WindowMerge plan, InputBinder binder, BatchConsumer downstream) {
+    public WindowMergeOperator(PhysicalOperator.WindowMerge plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
         grid = PaneGrid.of(plan.window());
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-table = new PaneTable(grid, plan.keys(), aggregates, binder);
+table = new PaneTable(grid, plan.keys(), keys, aggregates, binder);
         input = aggregates.bindPartials(binder);
         snapshots = new WindowSnapshots(table);
         assembler = switch (plan.window().kind()) {
             case TUMBLE, CUMULATE -> new CumulativeAssembler(plan.window(), table, snapshots);
             case HOP -> new SlidingAssembler(plan.window(), table);
         };
-        output = new GroupOutput(plan.keys(), table.getKeys(), downstream);
+        output = new GroupOutput(plan.keys(), table, downstream);
         output.defineColumn(
                 plan.windowStart(), (batch, target) -> fillBoundary(target, batch.size(), windowStartIndex));
         output.defineColumn(plan.windowEnd(), (batch, target) -> fillBoundary(target, batch.size(), windowEndIndex));
@@ -76,10 +76,7 @@ table = new PaneTable(grid, plan.keys(), aggregates, binder);
         if (limitIndex > emittedIndex) {
             assembler.emitWindows(emittedIndex, limitIndex, this::emitGroups);
             emittedIndex = limitIndex;
-            if (table.compactKeys()) {
-                assembler.discardDerivedState();
-            }
-        }
+            } if (table.compactKeys()) { assembler.discardDerivedState(); }
     }
 
     @Override

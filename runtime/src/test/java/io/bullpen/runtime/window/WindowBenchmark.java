@@ -86,7 +86,7 @@ public final class WindowBenchmark {
     private void addOperators(Window window) {
         int index = merges.size();
         Operator aggregate = new PaneAggregateOperator(
-                new PhysicalOperator.PaneAggregate(SECOND, KEYS, CALLS, false),
+                new PhysicalOperator.PaneAggregate(SECOND, KEYS, CALLS, false), new SharedKeyTable(KEYS),
                 column -> {
                     Vector vector = vectors.get(COLUMNS.indexOf(column));
                     return () -> vector;
@@ -104,7 +104,7 @@ public final class WindowBenchmark {
                 CALLS,
                 new Routing.ToSingle(0));
         StatefulOperator merge =
-                new WindowMergeOperator(plan, column -> aggregate.bindOutput((ColumnReference) column), rowCount -> {
+                new WindowMergeOperator(plan, new SharedKeyTable(KEYS), column -> aggregate.bindOutput((ColumnReference) column), rowCount -> {
                     results.count += rowCount;
                     outputs.forEach(ColumnReader::read);
                 });

@@ -26,14 +26,15 @@ final class WindowPipeline implements StatefulOperator {
     WindowPipeline(PhysicalOperator.WindowMerge plan, long paneNanos, InputBinder binder, BatchConsumer downstream) {
         List<NamedExpression> shardedKeys = new ArrayList<>(plan.keys());
         shardedKeys.add(new NamedExpression(SHARD.name(), SHARD));
-        var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
+        SharedKeyTable keys = new SharedKeyTable(plan.keys());
+var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
         var second = new PhysicalOperator.PaneAggregate(
                 paneNanos, plan.keys(), plan.calls().reversed(), true);
         stages.add(new PaneAggregateOperator(
-                first, binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
+                first, new SharedKeyTable(shardedKeys), binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
         stages.add(new PaneAggregateOperator(
-                second, this::bindLastStage, rowCount -> stages.get(2).acceptBatch(rowCount)));
-        merge = new WindowMergeOperator(plan, this::bindLastStage, downstream);
+                second, keys, this::bindLastStage, rowCount -> stages.get(2).acceptBatch(rowCount)));
+        merge = new WindowMergeOperator(plan, keys, this::bindLastStage, downstream);
         stages.add(merge);
     }
 
