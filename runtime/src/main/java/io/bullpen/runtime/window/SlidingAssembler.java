@@ -81,7 +81,9 @@ final class SlidingAssembler implements WindowAssembler {
 
     @Override
     public void discardDerivedState() {
-        popSuffixesBefore(Long.MAX_VALUE);
+        suffixes.forEach(suffix -> aggregates.releaseGroups(suffix.groups(), suffix.groups().length));
+        suffixes.clear();
+        Arrays.fill(frontGroups, EMPTY_GROUP);
         releaseGroups(backGroups, _ -> true);
         removeInactiveKeys();
         backStartIndex = Long.MIN_VALUE;
@@ -152,7 +154,7 @@ final class SlidingAssembler implements WindowAssembler {
             }
             aggregates.mergeGroups(Scope.SCALARS, batch.getGroups(), groups, groups.length);
             aggregates.mergeGroups(Scope.SCALARS, laterGroups, groups, groups.length);
-            suffixes.addFirst(new Suffix(pane.getIndex(), batch, laterGroups));
+            suffixes.addFirst(new Suffix(pane.getIndex(), batch, groups, laterGroups));
         }
     }
 
@@ -160,7 +162,7 @@ final class SlidingAssembler implements WindowAssembler {
         while (!suffixes.isEmpty() && suffixes.getFirst().paneIndex() < startIndex) {
             Suffix suffix = suffixes.removeFirst();
             GroupBatch batch = suffix.paneBatch();
-            aggregates.releaseGroups(gatherGroups(frontGroups, batch), batch.size());
+            aggregates.releaseGroups(suffix.groups(), batch.size());
             for (int i = 0; i < batch.size(); i++) {
                 frontGroups[batch.getKeyIds()[i]] = suffix.laterGroups()[i];
             }
@@ -193,6 +195,6 @@ final class SlidingAssembler implements WindowAssembler {
         return groups;
     }
 
-    /** For each key of {@code paneBatch}, {@code laterGroups} has its front group once the pane is evicted. */
-    private record Suffix(long paneIndex, GroupBatch paneBatch, int[] laterGroups) {}
+    /** For each key of {@code paneBatch}, the front groups before and after the pane is evicted. */
+    private record Suffix(long paneIndex, GroupBatch paneBatch, int[] groups, int[] laterGroups) {}
 }

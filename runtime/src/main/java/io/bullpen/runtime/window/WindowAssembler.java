@@ -5,7 +5,7 @@ sealed interface WindowAssembler permits CumulativeAssembler, SlidingAssembler {
     /** Emits the windows that have a row and whose end is in (emittedIndex, limitIndex], in the order of their ends. */
     void emitWindows(long emittedIndex, long limitIndex, WindowConsumer consumer);
 
-    /** Discards all state that can be derived again from the panes. */
+    /** Discards all state that can be derived again from the panes, whose key IDs have already changed. */
     default void discardDerivedState() {}
 
     /** Receives the groups of windows. */

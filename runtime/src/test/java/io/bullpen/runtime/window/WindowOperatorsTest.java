@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window;
 
+import java.util.stream.Collectors;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,7 +88,9 @@ class WindowOperatorsTest {
                 List.of(List.<ColumnReference>of(), List.of(SYMBOL), List.of(FLAG, QUANTITY))) {
             PhysicalOperator.WindowMerge plan = createPlan(window, keys, listAllCalls());
             List<Map<String, Object>> rows = drawRows(600);
-            assertSameRows(runWithRescaling(plan, rows), WindowOracle.computeResults(plan, rows));
+            List<List<Object>> expected = WindowOracle.computeResults(plan, rows);
+assertSameRows(runWithRescaling(plan, rows), expected);
+assertSameRows(runWithRescaling(plan.withOrderedInput(), rows), expected);
         }
     }
 
@@ -121,6 +125,18 @@ class WindowOperatorsTest {
         assertThat(finishAt(harness, CENTURY_NANOS))
                 .map(List::getLast)
                 .containsExactly(largest, EvaluationError.OVERFLOW);
+    }
+
+    @Test
+    void sumsDoublesExactlyBeyondThePrecisionAndRangeOfTwoWords() {
+        ColumnReference ratio = new ColumnReference("ratio", SqlType.DOUBLE);
+        var harness = createHarness(createPlan(TUMBLE, List.of(), List.of(createCall(AggregateFunction.SUM, ratio))));
+        List<Double> cancelled = List.of(Double.MAX_VALUE, Double.MAX_VALUE, 1e200, 1e100, 0.1);
+        harness.feedRows(cancelled.stream().map(value -> createRow(0, ratio, value)).toList());
+        harness.feedRows(List.of(createRow(1, ratio, Double.MIN_VALUE)));
+        harness.feedRows(cancelled.stream().map(value -> createRow(PANE, ratio, -value)).toList());
+
+        assertThat(finishAt(harness, 3 * PANE)).map(List::getLast).containsExactly(Double.MIN_VALUE);
     }
 
     @Test
@@ -210,6 +226,22 @@ class WindowOperatorsTest {
         assertThat(peakBytes).isLessThan(16 << 20);
     }
 
+    @Test
+    void keepsSlidingSumsOfReturningKeysWhenKeyIdsChange() {
+        Window window = new Window(Window.Kind.HOP, 4 * PANE, PANE, 0);
+        var harness = createHarness(createPlan(window, List.of(QUANTITY), List.of(createCall(AggregateFunction.SUM, QUANTITY))));
+        List<List<Long>> keysByPane = new ArrayList<>();
+        for (int pane = 0; pane < 200; pane++) {
+            long time = pane * PANE;
+            keysByPane.add(LongStream.concat(random.longs(1500, 0, 1L << 40), random.longs(200, 0, 300)).boxed().toList());
+            harness.feedRows(keysByPane.getLast().stream().map(key -> createRow(time, QUANTITY, key)).toList());
+
+            Map<Object, Object> actualSums = finishAt(harness, time + PANE).stream().collect(Collectors.toMap(row -> row.get(3), row -> row.get(4)));
+            Map<Long, Long> expectedSums = keysByPane.subList(Math.max(0, pane - 3), pane + 1).stream().flatMap(List::stream).collect(Collectors.toMap(key -> key, key -> key, Long::sum));
+            assertThat(actualSums.equals(expectedSums)).as("sums after pane %d", pane).isTrue();
+        }
+    }
+
     /** Ends steps at random rows. After a cut it writes a snapshot or delta, and sometimes moves to new tasks. */
     private List<List<Object>> runWithRescaling(PhysicalOperator.WindowMerge plan, List<Map<String, Object>> rows) {
         List<Task> tasks = restoreTasks(plan, List.of());
@@ -223,7 +255,9 @@ class WindowOperatorsTest {
                     endRow == rows.size() ? Position.atTime(2 * CENTURY_NANOS) : getPosition(rows.get(endRow)),
                     random.nextInt(3) == 0);
             List<Map<String, Object>> stepRows = new ArrayList<>(rows.subList(firstRow, endRow));
-            Collections.shuffle(stepRows, random);
+            if (!plan.ordered()) {
+Collections.shuffle(stepRows, random);
+}
             tasks.forEach(task -> results.addAll(runStep(plan, task, stepRows, step)));
             if (step.cut() && random.nextInt(4) == 0) {
                 tasks = restoreTasks(plan, tasks);
@@ -236,7 +270,8 @@ class WindowOperatorsTest {
 
     private List<List<Object>> runStep(
             PhysicalOperator.WindowMerge plan, Task task, List<Map<String, Object>> rows, Step step) {
-        task.harness()
+task.harness().getOperator().beginStep(step);
+task.harness()
                 .feedRows(rows.stream()
                         .filter(row -> task.ownsKey(plan.keys().stream().map(key -> row.get(key.name()))))
                         .toList());

@@ -16,7 +16,10 @@ import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Chains fine panes with an additional key, a combining aggregate that removes that key, and the window merge. */
+/**
+ * Chains fine panes with an additional key, a combining aggregate that removes that key, and the window merge.
+ * An ordered merge follows a single aggregate.
+ */
 final class WindowPipeline implements StatefulOperator {
     static final ColumnReference SHARD = new ColumnReference("shard", SqlType.INT);
 
@@ -30,11 +33,15 @@ final class WindowPipeline implements StatefulOperator {
 var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
         var second = new PhysicalOperator.PaneAggregate(
                 paneNanos, plan.keys(), plan.calls().reversed(), true);
-        stages.add(new PaneAggregateOperator(
-                first, new SharedKeyTable(shardedKeys), binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
+        if (plan.ordered()) {
+var ordered = new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false, true);
+stages.add(new PaneAggregateOperator(ordered, keys, binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
+} else {
+stages.add(new PaneAggregateOperator(first, new SharedKeyTable(shardedKeys), binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
         stages.add(new PaneAggregateOperator(
                 second, keys, this::bindLastStage, rowCount -> stages.get(2).acceptBatch(rowCount)));
-        merge = new WindowMergeOperator(plan, keys, this::bindLastStage, downstream);
+        }
+merge = new WindowMergeOperator(plan, keys, this::bindLastStage, downstream);
         stages.add(merge);
     }
 
