@@ -1,18 +1,16 @@
 package io.bullpen.planner;
 
 import io.bullpen.plan.expression.AggregateCall;
-import java.util.stream.Collectors;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.PaneAggregate;
+import io.bullpen.plan.physical.PhysicalOperator.WindowMerge;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.bullpen.plan.physical.PhysicalNode;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.expression.Window;
-
-import io.bullpen.plan.physical.PhysicalOperator.PaneAggregate;
-import io.bullpen.plan.physical.PhysicalOperator.WindowMerge;
+import java.util.stream.Collectors;
 
 /**
  * Finds the window aggregations in which FIRST_VALUE and LAST_VALUE can rely on the order of arrival. A pane and its
@@ -25,7 +23,8 @@ final class ArrivalOrderPlanner {
 
     private ArrivalOrderPlanner(List<PhysicalNode> nodes) {
         nodes.forEach(node -> nodesById.put(node.id(), node));
-        consumersByNodeId = nodes.stream().skip(1).collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.inputId())));
+        consumersByNodeId =
+                nodes.stream().skip(1).collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.inputId())));
     }
 
     static List<PhysicalNode> markOrderedAggregates(List<PhysicalNode> nodes) {
@@ -46,7 +45,9 @@ final class ArrivalOrderPlanner {
         PhysicalNode input = Objects.requireNonNull(nodesById.get(node.inputId()));
         return switch (input.operator()) {
             case PhysicalOperator.Exchange exchange ->
-                exchange.slicing() == null && exchange.order() != null && keys.containsAll(exchange.order().keys());
+                exchange.slicing() == null
+                        && exchange.order() != null
+                        && keys.containsAll(exchange.order().keys());
             case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
                 receivesEventOrder(input, keys);
             default -> false;
@@ -54,7 +55,7 @@ final class ArrivalOrderPlanner {
     }
 
     /**
-     * Returns true if no consumer needs positions to combine the partial aggregates of {@code node}. 
+     * Returns true if no consumer needs positions to combine the partial aggregates of {@code node}.
      *
      * @param inOrder false after an exchange
      */
@@ -70,7 +71,8 @@ final class ArrivalOrderPlanner {
     private void markMerges(PhysicalNode node) {
         for (PhysicalNode consumer : getConsumers(node)) {
             switch (consumer.operator()) {
-                case WindowMerge merge when dependsOnOrder(merge.calls()) -> replaceOperator(consumer, merge.withOrderedInput());
+                case WindowMerge merge
+                when dependsOnOrder(merge.calls()) -> replaceOperator(consumer, merge.withOrderedInput());
                 case WindowMerge _, PaneAggregate _ -> {}
                 default -> markMerges(consumer);
             }

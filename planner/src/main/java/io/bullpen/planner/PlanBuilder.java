@@ -46,8 +46,9 @@ final class PlanBuilder {
         }
         List<PhysicalNode> nodes = new ArrayList<>();
         scan.collectNodes(null, nodes);
-        List<PhysicalNode> sliced = SlicePlanner.applySplits(table, DemandPushdown.insertFilters(nodes), choices.keySplits());
-return new PhysicalPlan(ArrivalOrderPlanner.markOrderedAggregates(sliced));
+        List<PhysicalNode> sliced =
+                SlicePlanner.applySplits(table, DemandPushdown.insertFilters(nodes), choices.keySplits());
+        return new PhysicalPlan(ArrivalOrderPlanner.markOrderedAggregates(sliced));
     }
 
     private List<Remainder> addNextSegments(List<Remainder> remainders) {

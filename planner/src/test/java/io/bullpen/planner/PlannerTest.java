@@ -64,6 +64,28 @@ class PlannerTest {
                 .hasToString("{Exchange=1, Filter=25, LookupJoin=7, Over=23, PaneAggregate=23, Scan=1}");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, symbol, 2", "true, venue, 0", "false, symbol, 0"})
+    void reliesOnArrivalOrderOnlyAfterMergeByGroupKey(boolean withOver, String key, long expectedCount)
+            throws IOException {
+        TestCatalog catalog = new TestCatalog("");
+        String over = "CREATE QUERY a AS SELECT LAG(price) OVER (PARTITION BY symbol ORDER BY trade_time) FROM trades;";
+        PhysicalPlan plan = catalog.buildPlan(catalog.createQueries((withOver ? over : "") + """
+                CREATE QUERY b AS SELECT LAST_VALUE(price)
+                FROM TABLE(TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND))
+                GROUP BY %s, window_start, window_end;
+                """.formatted(key), 0));
+
+        assertThat(plan.nodes().stream()
+                        .filter(node -> switch (node.operator()) {
+                            case PhysicalOperator.PaneAggregate pane -> pane.ordered();
+                            case PhysicalOperator.WindowMerge merge -> merge.ordered();
+                            default -> false;
+                        })
+                        .count())
+                .isEqualTo(expectedCount);
+    }
+
     @Test
     void stateNamesMatchExistingCheckpoints() throws IOException {
         TestCatalog catalog = new TestCatalog("");

@@ -1,10 +1,8 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.runtime.window.SharedKeyTable;
-
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -22,6 +20,7 @@ import io.bullpen.runtime.stateless.LookupJoinOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.stateless.RowNumberOperator;
 import io.bullpen.runtime.window.PaneAggregateOperator;
+import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,7 +46,7 @@ final class GraphBuilder {
     private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
-private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<>();
+    private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
     private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
@@ -91,7 +90,9 @@ private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<
                 computedRows,
                 profiler,
                 statefulNodes,
-                lookupTables, keyTables, pathsByQuery);
+                lookupTables,
+                keyTables,
+                pathsByQuery);
     }
 
     private void collectErrorOutputs(PhysicalNode node) {
@@ -190,7 +191,8 @@ private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<
                 new LookupJoinOperator(
                         join, lookupTables.computeIfAbsent(join.table(), this::loadTable), scope, downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
-            case PhysicalOperator.PaneAggregate pane -> new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
+            case PhysicalOperator.PaneAggregate pane ->
+                new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
             case PhysicalOperator.Exchange exchange -> {
                 ExchangeOperator operator = new ExchangeOperator(exchange, scope, downstream, taskIndex, taskCount);
                 stages.getStage(input.getStageIndex()).getExchanges().addExchange(operator);
@@ -209,17 +211,20 @@ private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<
                 ? predecessor
                 : new StatefulNode(node, input, downstream, keys -> shareKeyTable(input, keys), predecessor);
         if (node.operator() instanceof PhysicalOperator.WindowMerge merge) {
-// A reattached operator's table stays available to later plans.
-shareKeyTable(input, merge.keys());
-}
-statefulNodes.put(node.id(), stateful);
+            // A reattached operator's table stays available to later plans.
+            shareKeyTable(input, merge.keys());
+        }
+        statefulNodes.put(node.id(), stateful);
         stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
         return stateful.getOperator();
     }
 
     private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {
-        var id = new GraphParts.StageKeys(input.getStageIndex(), keys.stream().map(NamedExpression::toReference).toList());
-        SharedKeyTable inherited = previous == null ? null : previous.keyTables().get(id);
+        var id = new GraphParts.StageKeys(
+                input.getStageIndex(),
+                keys.stream().map(NamedExpression::toReference).toList());
+        SharedKeyTable inherited =
+                previous == null ? null : previous.keyTables().get(id);
         return keyTables.computeIfAbsent(id, _ -> inherited != null ? inherited : new SharedKeyTable(keys));
     }
 

@@ -1,10 +1,9 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.runtime.window.SharedKeyTable;
-
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.stateless.LookupTable;
+import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.List;
 import java.util.Map;
 
@@ -24,7 +23,9 @@ record GraphParts(
         RowCounter computedRows,
         GraphProfiler profiler,
         Map<String, StatefulNode> statefulNodes,
-        Map<ReferenceTable, LookupTable> lookupTables, Map<StageKeys, SharedKeyTable> keyTables, Map<Integer, QueryPath> pathsByQuery) {
-/** Identifies a shared key table. Each stage has its own, because a task has other keys after an exchange. */
-record StageKeys(int stageIndex, List<ColumnReference> columns) {}
+        Map<ReferenceTable, LookupTable> lookupTables,
+        Map<StageKeys, SharedKeyTable> keyTables,
+        Map<Integer, QueryPath> pathsByQuery) {
+    /** Identifies a shared key table. Each stage has its own, because a task has other keys after an exchange. */
+    record StageKeys(int stageIndex, List<ColumnReference> columns) {}
 }

@@ -1,8 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.function.Function;
-import io.bullpen.runtime.window.SharedKeyTable;
-
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.exchange.Router;
@@ -14,8 +11,10 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.over.OverOperator;
+import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.runtime.window.WindowMergeOperator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,12 @@ final class StatefulNode {
     private int remainingDeltaCount;
 
     /** Creates an empty operator, to which {@link #migrateState} later copies the state of {@code predecessor}. */
-    StatefulNode(PhysicalNode node, NodeOutput input, BatchConsumer downstream, Function<List<NamedExpression>, SharedKeyTable> keyTables, @Nullable StatefulNode predecessor) {
+    StatefulNode(
+            PhysicalNode node,
+            NodeOutput input,
+            BatchConsumer downstream,
+            Function<List<NamedExpression>, SharedKeyTable> keyTables,
+            @Nullable StatefulNode predecessor) {
         this.node = node;
         this.predecessor = predecessor;
         links = new OperatorLinks(input, downstream);

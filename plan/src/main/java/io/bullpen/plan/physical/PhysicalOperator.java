@@ -80,7 +80,9 @@ public sealed interface PhysicalOperator {
      * @param combining true if the input rows are themselves partial aggregates with the calls' names
      * @param ordered true if each key's input is in event order, and partial aggregates omit the positions of values
      */
-    record PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining, boolean ordered) implements PhysicalOperator {
+    record PaneAggregate(
+            long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining, boolean ordered)
+            implements PhysicalOperator {
         public PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining) {
             this(paneNanos, keys, calls, combining, false);
         }
@@ -101,8 +103,17 @@ public sealed interface PhysicalOperator {
             List<NamedExpression> keys,
             ColumnReference windowStart,
             ColumnReference windowEnd,
-            List<AggregateCall> calls, Routing placement, boolean ordered) implements PhysicalOperator {
-        public WindowMerge(Window window, List<NamedExpression> keys, ColumnReference windowStart, ColumnReference windowEnd, List<AggregateCall> calls, Routing placement) {
+            List<AggregateCall> calls,
+            Routing placement,
+            boolean ordered)
+            implements PhysicalOperator {
+        public WindowMerge(
+                Window window,
+                List<NamedExpression> keys,
+                ColumnReference windowStart,
+                ColumnReference windowEnd,
+                List<AggregateCall> calls,
+                Routing placement) {
             this(window, keys, windowStart, windowEnd, calls, placement, false);
         }
 

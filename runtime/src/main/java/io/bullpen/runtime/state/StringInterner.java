@@ -1,11 +1,10 @@
 package io.bullpen.runtime.state;
 
-import java.util.Map;
-import java.util.WeakHashMap;
-
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +37,8 @@ public final class StringInterner {
         StringDictionary source = strings.getDictionary();
         if (!source.equals(cachedSource)) {
             codesBySource.put(cachedSource, cachedCodes);
-cachedSource = source;
-cachedCodes = codesBySource.getOrDefault(source, IntArrays.EMPTY_ARRAY);
+            cachedSource = source;
+            cachedCodes = codesBySource.getOrDefault(source, IntArrays.EMPTY_ARRAY);
         }
         cachedCodes = IntArrays.grow(cachedCodes, source.size());
         long[] words = strings.getWords();

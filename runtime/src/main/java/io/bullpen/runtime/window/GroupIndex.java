@@ -1,10 +1,9 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
-import org.jspecify.annotations.Nullable;
-
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps key IDs to groups. An array holds the low IDs and a hash map the others. The array grows only in proportion to

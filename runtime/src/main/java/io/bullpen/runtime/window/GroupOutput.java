@@ -6,7 +6,6 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.state.KeyTable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +28,8 @@ final class GroupOutput {
             int keyIndex = i;
             defineColumn(
                     keyColumns.get(i).toReference(),
-                    (groups, target) -> target.gather(table.getKeys().getColumn(keyIndex), groups.getKeyIds(), groups.size()));
+                    (groups, target) ->
+                            target.gather(table.getKeys().getColumn(keyIndex), groups.getKeyIds(), groups.size()));
         }
         defineColumn(PhysicalOperator.TIME, (groups, target) -> target.fillRows(groups.size(), timeNanos));
         defineColumn(PhysicalOperator.SEQUENCE, (groups, target) -> target.fillRows(groups.size(), SEQUENCE));

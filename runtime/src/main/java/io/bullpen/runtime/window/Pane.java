@@ -2,10 +2,9 @@ package io.bullpen.runtime.window;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.List;
 
 /**
  * The groups of one pane, by key ID. The lowest IDs, which frequent keys tend to have, are <em>direct</em>: their groups
@@ -66,7 +65,9 @@ final class Pane {
     }
 
     boolean containsKey(int keyId) {
-        return keyId < usedDirectKeys.length ? usedDirectKeys[keyId] : indexedGroups.findGroup(keyId) != AggregateTable.EMPTY_GROUP;
+        return keyId < usedDirectKeys.length
+                ? usedDirectKeys[keyId]
+                : indexedGroups.findGroup(keyId) != AggregateTable.EMPTY_GROUP;
     }
 
     /** Prepares for {@code rowCount} rows whose key IDs are below {@code keyCount}. */
@@ -102,7 +103,10 @@ final class Pane {
     /** Lets {@code keyRewriter} replace the key IDs of each batch. Afterwards all groups are indexed. */
     void renumberKeys(Consumer<GroupBatch> keyRewriter) {
         List<GroupBatch> batches = listBatches();
-        int[] unusedGroups = IntStream.range(0, usedDirectKeys.length).filter(keyId -> !usedDirectKeys[keyId]).map(keyId -> firstDirectGroup + keyId).toArray();
+        int[] unusedGroups = IntStream.range(0, usedDirectKeys.length)
+                .filter(keyId -> !usedDirectKeys[keyId])
+                .map(keyId -> firstDirectGroup + keyId)
+                .toArray();
         aggregates.releaseGroups(unusedGroups, unusedGroups.length);
         usedDirectKeys = new boolean[0];
         indexedGroups = new GroupIndex();
@@ -121,7 +125,7 @@ final class Pane {
         int keyCount = 0;
         for (GroupBatch batch : listBatches()) {
             aggregates.releaseGroups(batch.getGroups(), batch.size());
-keyCount += batch.size();
+            keyCount += batch.size();
         }
         aggregates.releaseEmptyGroups(firstDirectGroup, usedDirectKeys.length);
         return chooseLayout(keyCount);

@@ -16,9 +16,10 @@ public final class PaneAggregateOperator implements Operator {
     private final AggregateTable.Input input;
     private final GroupOutput output;
 
-    public PaneAggregateOperator(PhysicalOperator.PaneAggregate plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
+    public PaneAggregateOperator(
+            PhysicalOperator.PaneAggregate plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-table = new PaneTable(new PaneGrid(plan.paneNanos(), 0), plan.keys(), keys, aggregates, binder);
+        table = new PaneTable(new PaneGrid(plan.paneNanos(), 0), plan.keys(), keys, aggregates, binder);
         input = plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder);
         output = new GroupOutput(plan.keys(), table, downstream);
         aggregates.getPartialVectors().forEach(output::exposeVector);

@@ -1,30 +1,22 @@
 package io.bullpen.runtime.window;
 
-import io.bullpen.runtime.expression.RowSelector;
-import io.bullpen.runtime.Step;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** Finds the group of a row from its key and time. It holds only the panes that have a row. */
 final class PaneTable {
-    
 
     private final PaneGrid grid;
     private final SharedKeyTable sharedKeys;
@@ -35,26 +27,30 @@ final class PaneTable {
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
-private KeyTable keys;
-    
-    
-/** That of the last removed pane. Only one pane gets it, because a step may create thousands. */
-private Pane.Layout nextLayout = Pane.Layout.EMPTY;
+    private KeyTable keys;
+
+    /** That of the last removed pane. Only one pane gets it, because a step may create thousands. */
+    private Pane.Layout nextLayout = Pane.Layout.EMPTY;
 
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
 
-    PaneTable(PaneGrid grid, List<NamedExpression> namedKeys, SharedKeyTable sharedKeys, AggregateTable aggregates, InputBinder binder) {
+    PaneTable(
+            PaneGrid grid,
+            List<NamedExpression> namedKeys,
+            SharedKeyTable sharedKeys,
+            AggregateTable aggregates,
+            InputBinder binder) {
         this.grid = grid;
         this.sharedKeys = sharedKeys;
-keys = sharedKeys.getCurrentTable(0);
+        keys = sharedKeys.getCurrentTable(0);
         this.aggregates = aggregates;
-        keyColumns = new BoundColumns(namedKeys.stream().map(NamedExpression::expression).toList(), binder);
+        keyColumns = new BoundColumns(
+                namedKeys.stream().map(NamedExpression::expression).toList(), binder);
         timeColumn = binder.bind(PhysicalOperator.TIME);
         borrower = binder.getPool().createBorrower();
         keyIdBuffer = borrower.bindIndexArray();
         groupBuffer = borrower.bindIndexArray();
-
     }
 
     PaneGrid getGrid() {
@@ -117,7 +113,7 @@ keys = sharedKeys.getCurrentTable(0);
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
             pane = new Pane(paneIndex, aggregates, nextLayout);
-nextLayout = Pane.Layout.EMPTY;
+            nextLayout = Pane.Layout.EMPTY;
             panes.put(paneIndex, pane);
         }
         return pane;
@@ -141,12 +137,12 @@ nextLayout = Pane.Layout.EMPTY;
 
     /** Includes at most a key per group, so that a query's size does not depend on the keys of other queries. */
     long getRetainedBytes() {
-        return keys.getRetainedBytes() * Math.min(keys.size(), aggregates.getPeakGroupCount()) / Math.max(keys.size(), 1)
+        return keys.getRetainedBytes()
+                        * Math.min(keys.size(), aggregates.getPeakGroupCount())
+                        / Math.max(keys.size(), 1)
                 + aggregates.getRetainedBytes()
                 + getPanes().stream().mapToLong(Pane::getRetainedBytes).sum();
     }
-
-
 
     private void assignByTime(long[] times, int[] keyIds, int rowCount, int[] groups) {
         long earliest = Long.MAX_VALUE;
@@ -174,6 +170,4 @@ nextLayout = Pane.Layout.EMPTY;
             groups[row] = pane.getOrCreateGroup(keyIds[row]);
         }
     }
-
-
 }

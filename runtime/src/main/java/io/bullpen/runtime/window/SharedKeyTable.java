@@ -1,9 +1,9 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.runtime.state.KeyTable;
 import java.util.List;
-import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.data.SqlType;
 
 /**
  * The key table of all window operators of a stage that have the same key columns. One table stays in the cache, and
@@ -29,7 +29,8 @@ public final class SharedKeyTable {
     /** Returns the table for an operator that has had up to {@code peakGroupCount} groups at a time. */
     KeyTable getCurrentTable(int peakGroupCount) {
         largestGroupCount = Math.max(largestGroupCount, peakGroupCount);
-        if (table.size() >= MIN_REPLACED_KEY_COUNT + MAX_KEYS_PER_LIVE_KEY * Math.max(largestGroupCount, copiedKeyCount)) {
+        if (table.size()
+                >= MIN_REPLACED_KEY_COUNT + MAX_KEYS_PER_LIVE_KEY * Math.max(largestGroupCount, copiedKeyCount)) {
             table = new KeyTable(types);
             copiedKeyCount = 0;
         }

@@ -30,10 +30,11 @@ public final class WindowMergeOperator implements StatefulOperator {
     private long windowStartIndex;
     private long windowEndIndex;
 
-    public WindowMergeOperator(PhysicalOperator.WindowMerge plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
+    public WindowMergeOperator(
+            PhysicalOperator.WindowMerge plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
         grid = PaneGrid.of(plan.window());
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-table = new PaneTable(grid, plan.keys(), keys, aggregates, binder);
+        table = new PaneTable(grid, plan.keys(), keys, aggregates, binder);
         input = aggregates.bindPartials(binder);
         snapshots = new WindowSnapshots(table);
         assembler = switch (plan.window().kind()) {
@@ -76,7 +77,10 @@ table = new PaneTable(grid, plan.keys(), keys, aggregates, binder);
         if (limitIndex > emittedIndex) {
             assembler.emitWindows(emittedIndex, limitIndex, this::emitGroups);
             emittedIndex = limitIndex;
-            } if (table.compactKeys()) { assembler.discardDerivedState(); }
+        }
+        if (table.compactKeys()) {
+            assembler.discardDerivedState();
+        }
     }
 
     @Override

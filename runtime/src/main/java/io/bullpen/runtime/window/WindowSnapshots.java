@@ -8,7 +8,6 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.StatefulOperator;
-import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.GroupCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
@@ -128,7 +127,7 @@ final class WindowSnapshots {
             int[] groups = new int[rows.length];
             for (int i = 0; i < rows.length; i++) {
                 Pane pane = table.getOrCreatePane(paneIndex);
-pane.reserveKeys(table.getKeys().size(), rows.length - i);
+                pane.reserveKeys(table.getKeys().size(), rows.length - i);
                 if (!pane.containsKey(keyIds[i])) {
                     groups[newRows.size()] = pane.getOrCreateGroup(keyIds[i]);
                     newRows.add(rows[i]);

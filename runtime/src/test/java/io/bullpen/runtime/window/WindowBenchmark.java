@@ -86,7 +86,8 @@ public final class WindowBenchmark {
     private void addOperators(Window window) {
         int index = merges.size();
         Operator aggregate = new PaneAggregateOperator(
-                new PhysicalOperator.PaneAggregate(SECOND, KEYS, CALLS, false), new SharedKeyTable(KEYS),
+                new PhysicalOperator.PaneAggregate(SECOND, KEYS, CALLS, false),
+                new SharedKeyTable(KEYS),
                 column -> {
                     Vector vector = vectors.get(COLUMNS.indexOf(column));
                     return () -> vector;
@@ -103,8 +104,8 @@ public final class WindowBenchmark {
                 new ColumnReference("end", TIME.type()),
                 CALLS,
                 new Routing.ToSingle(0));
-        StatefulOperator merge =
-                new WindowMergeOperator(plan, new SharedKeyTable(KEYS), column -> aggregate.bindOutput((ColumnReference) column), rowCount -> {
+        StatefulOperator merge = new WindowMergeOperator(
+                plan, new SharedKeyTable(KEYS), column -> aggregate.bindOutput((ColumnReference) column), rowCount -> {
                     results.count += rowCount;
                     outputs.forEach(ColumnReader::read);
                 });

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.window;
 
-import java.util.stream.Collectors;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -89,8 +88,8 @@ class WindowOperatorsTest {
             PhysicalOperator.WindowMerge plan = createPlan(window, keys, listAllCalls());
             List<Map<String, Object>> rows = drawRows(600);
             List<List<Object>> expected = WindowOracle.computeResults(plan, rows);
-assertSameRows(runWithRescaling(plan, rows), expected);
-assertSameRows(runWithRescaling(plan.withOrderedInput(), rows), expected);
+            assertSameRows(runWithRescaling(plan, rows), expected);
+            assertSameRows(runWithRescaling(plan.withOrderedInput(), rows), expected);
         }
     }
 
@@ -132,9 +131,11 @@ assertSameRows(runWithRescaling(plan.withOrderedInput(), rows), expected);
         ColumnReference ratio = new ColumnReference("ratio", SqlType.DOUBLE);
         var harness = createHarness(createPlan(TUMBLE, List.of(), List.of(createCall(AggregateFunction.SUM, ratio))));
         List<Double> cancelled = List.of(Double.MAX_VALUE, Double.MAX_VALUE, 1e200, 1e100, 0.1);
-        harness.feedRows(cancelled.stream().map(value -> createRow(0, ratio, value)).toList());
+        harness.feedRows(
+                cancelled.stream().map(value -> createRow(0, ratio, value)).toList());
         harness.feedRows(List.of(createRow(1, ratio, Double.MIN_VALUE)));
-        harness.feedRows(cancelled.stream().map(value -> createRow(PANE, ratio, -value)).toList());
+        harness.feedRows(
+                cancelled.stream().map(value -> createRow(PANE, ratio, -value)).toList());
 
         assertThat(finishAt(harness, 3 * PANE)).map(List::getLast).containsExactly(Double.MIN_VALUE);
     }
@@ -153,7 +154,8 @@ assertSameRows(runWithRescaling(plan.withOrderedInput(), rows), expected);
         var plan = new PhysicalOperator.PaneAggregate(PANE, List.of(), List.of(), false);
         var harness = new OperatorHarness<>(
                 random,
-                (binder, downstream) -> new PaneAggregateOperator(plan, binder, downstream),
+                (binder, downstream) ->
+                        new PaneAggregateOperator(plan, new SharedKeyTable(plan.keys()), binder, downstream),
                 List.of(PhysicalOperator.TIME));
         harness.feedRows(List.of(createRow(12, FLAG, true), createRow(3, FLAG, true)));
         assertThat(finishAt(harness, 15)).containsExactly(List.of(9L), List.of(14L));
@@ -229,16 +231,26 @@ assertSameRows(runWithRescaling(plan.withOrderedInput(), rows), expected);
     @Test
     void keepsSlidingSumsOfReturningKeysWhenKeyIdsChange() {
         Window window = new Window(Window.Kind.HOP, 4 * PANE, PANE, 0);
-        var harness = createHarness(createPlan(window, List.of(QUANTITY), List.of(createCall(AggregateFunction.SUM, QUANTITY))));
+        var harness = createHarness(
+                createPlan(window, List.of(QUANTITY), List.of(createCall(AggregateFunction.SUM, QUANTITY))));
         List<List<Long>> keysByPane = new ArrayList<>();
         for (int pane = 0; pane < 200; pane++) {
             long time = pane * PANE;
-            keysByPane.add(LongStream.concat(random.longs(1500, 0, 1L << 40), random.longs(200, 0, 300)).boxed().toList());
-            harness.feedRows(keysByPane.getLast().stream().map(key -> createRow(time, QUANTITY, key)).toList());
+            keysByPane.add(LongStream.concat(random.longs(1500, 0, 1L << 40), random.longs(200, 0, 300))
+                    .boxed()
+                    .toList());
+            harness.feedRows(keysByPane.getLast().stream()
+                    .map(key -> createRow(time, QUANTITY, key))
+                    .toList());
 
-            Map<Object, Object> actualSums = finishAt(harness, time + PANE).stream().collect(Collectors.toMap(row -> row.get(3), row -> row.get(4)));
-            Map<Long, Long> expectedSums = keysByPane.subList(Math.max(0, pane - 3), pane + 1).stream().flatMap(List::stream).collect(Collectors.toMap(key -> key, key -> key, Long::sum));
-            assertThat(actualSums.equals(expectedSums)).as("sums after pane %d", pane).isTrue();
+            Map<Object, Object> actualSums = finishAt(harness, time + PANE).stream()
+                    .collect(Collectors.toMap(row -> row.get(3), row -> row.get(4)));
+            Map<Long, Long> expectedSums = keysByPane.subList(Math.max(0, pane - 3), pane + 1).stream()
+                    .flatMap(List::stream)
+                    .collect(Collectors.toMap(key -> key, key -> key, Long::sum));
+            assertThat(actualSums.equals(expectedSums))
+                    .as("sums after pane %d", pane)
+                    .isTrue();
         }
     }
 
@@ -256,8 +268,8 @@ assertSameRows(runWithRescaling(plan.withOrderedInput(), rows), expected);
                     random.nextInt(3) == 0);
             List<Map<String, Object>> stepRows = new ArrayList<>(rows.subList(firstRow, endRow));
             if (!plan.ordered()) {
-Collections.shuffle(stepRows, random);
-}
+                Collections.shuffle(stepRows, random);
+            }
             tasks.forEach(task -> results.addAll(runStep(plan, task, stepRows, step)));
             if (step.cut() && random.nextInt(4) == 0) {
                 tasks = restoreTasks(plan, tasks);
@@ -270,8 +282,8 @@ Collections.shuffle(stepRows, random);
 
     private List<List<Object>> runStep(
             PhysicalOperator.WindowMerge plan, Task task, List<Map<String, Object>> rows, Step step) {
-task.harness().getOperator().beginStep(step);
-task.harness()
+        task.harness().getOperator().beginStep(step);
+        task.harness()
                 .feedRows(rows.stream()
                         .filter(row -> task.ownsKey(plan.keys().stream().map(key -> row.get(key.name()))))
                         .toList());

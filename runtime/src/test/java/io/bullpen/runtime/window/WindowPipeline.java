@@ -30,18 +30,23 @@ final class WindowPipeline implements StatefulOperator {
         List<NamedExpression> shardedKeys = new ArrayList<>(plan.keys());
         shardedKeys.add(new NamedExpression(SHARD.name(), SHARD));
         SharedKeyTable keys = new SharedKeyTable(plan.keys());
-var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
+        var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
         var second = new PhysicalOperator.PaneAggregate(
                 paneNanos, plan.keys(), plan.calls().reversed(), true);
         if (plan.ordered()) {
-var ordered = new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false, true);
-stages.add(new PaneAggregateOperator(ordered, keys, binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
-} else {
-stages.add(new PaneAggregateOperator(first, new SharedKeyTable(shardedKeys), binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
-        stages.add(new PaneAggregateOperator(
-                second, keys, this::bindLastStage, rowCount -> stages.get(2).acceptBatch(rowCount)));
+            var ordered = new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false, true);
+            stages.add(new PaneAggregateOperator(
+                    ordered, keys, binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
+        } else {
+            stages.add(new PaneAggregateOperator(
+                    first,
+                    new SharedKeyTable(shardedKeys),
+                    binder,
+                    rowCount -> stages.get(1).acceptBatch(rowCount)));
+            stages.add(new PaneAggregateOperator(
+                    second, keys, this::bindLastStage, rowCount -> stages.get(2).acceptBatch(rowCount)));
         }
-merge = new WindowMergeOperator(plan, keys, this::bindLastStage, downstream);
+        merge = new WindowMergeOperator(plan, keys, this::bindLastStage, downstream);
         stages.add(merge);
     }
 

@@ -22,8 +22,6 @@ interface Accumulator {
         return null;
     }
 
-    
-
     /** Adds whatever the word update has not added of a batch of values. */
     default void addValues(Vector[] inputs, int[] groups, int rowCount) {}
 

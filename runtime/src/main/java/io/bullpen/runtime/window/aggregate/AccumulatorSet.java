@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 /** Derives the accumulators of calls. Calls that need the same state of an equal argument share one. */
 final class AccumulatorSet {
     private final GroupStore store;
-private final boolean ordered;
+    private final boolean ordered;
     private final Map<StateKey, SharedAccumulator> accumulators = new LinkedHashMap<>();
 
     AccumulatorSet(GroupStore store, boolean ordered) {
-this.store = store;
-this.ordered = ordered;
+        this.store = store;
+        this.ordered = ordered;
     }
 
     List<SharedAccumulator> getAccumulators() {
@@ -46,7 +46,10 @@ this.ordered = ordered;
                 shareState(
                         call,
                         function,
-                        SelectingAccumulator.class, () -> ordered ? new OrderedFirstLastAccumulator(function, getArgument(call), store) : new FirstLastAccumulator(function, getArgument(call), store))::writeValues;
+                        SelectingAccumulator.class,
+                        () -> ordered
+                                ? new OrderedFirstLastAccumulator(function, getArgument(call), store)
+                                : new FirstLastAccumulator(function, getArgument(call), store))::writeValues;
             case VAR_POP, VAR_SAMP -> addVariance(call);
             case LAG, EMA -> throw new IllegalArgumentException(function + " applies to OVER frames, not to windows");
         };
@@ -64,7 +67,10 @@ this.ordered = ordered;
         Expression argument = getArgument(call);
         if (argument.type().kind() == TypeKind.DOUBLE) {
             var sum = shareState(
-                    call, AggregateFunction.SUM, DoubleSumAccumulator.class, () -> new DoubleSumAccumulator(argument, store));
+                    call,
+                    AggregateFunction.SUM,
+                    DoubleSumAccumulator.class,
+                    () -> new DoubleSumAccumulator(argument, store));
             return (groups, rowCount, target) -> sum.writeQuotients(groups, rowCount, divisors, target);
         }
         var sum = shareState(

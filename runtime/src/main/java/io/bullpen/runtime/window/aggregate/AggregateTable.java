@@ -9,7 +9,6 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 
 /** The state of a list of aggregate calls for any number of groups. */
 public final class AggregateTable {
@@ -22,7 +21,7 @@ public final class AggregateTable {
     private final Map<Scope, Merger> mergers = new EnumMap<>(Scope.class);
 
     /** If {@code ordered}, the caller must add each group's values and partials, and merge groups, in event order. */
-public AggregateTable(List<AggregateCall> calls, boolean ordered) {
+    public AggregateTable(List<AggregateCall> calls, boolean ordered) {
         AccumulatorSet accumulatorSet = new AccumulatorSet(store, ordered);
         resultWriters = calls.stream().map(accumulatorSet::addCall).toList();
         accumulators = accumulatorSet.getAccumulators();
@@ -31,16 +30,12 @@ public AggregateTable(List<AggregateCall> calls, boolean ordered) {
 
     /** Binds the arguments of the calls. */
     public Input bindValues(InputBinder binder) {
-        return bindInput(
-                InputKind.VALUES,
-                binder);
+        return bindInput(InputKind.VALUES, binder);
     }
 
     /** Binds the partial columns of the calls. */
     public Input bindPartials(InputBinder binder) {
-        return bindInput(
-                InputKind.PARTIALS,
-                binder);
+        return bindInput(InputKind.PARTIALS, binder);
     }
 
     public int allocateGroup() {

@@ -1,12 +1,11 @@
 package io.bullpen.runtime.window.aggregate;
 
-import java.util.Arrays;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import io.bullpen.data.Vector;
-
-import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
 import java.util.stream.Gatherers;
 
 /** Adds batches to a list of accumulators, and runs their {@link WordUpdate}s together in generated loops. */
@@ -27,7 +26,10 @@ final class BatchAdder {
     BatchAdder(GroupStore store, InputKind kind, List<SharedAccumulator> targets) {
         this.store = store;
         this.kind = kind;
-        columns = targets.stream().flatMap(shared -> shared.listInputs(kind).stream()).distinct().toList();
+        columns = targets.stream()
+                .flatMap(shared -> shared.listInputs(kind).stream())
+                .distinct()
+                .toList();
         members = targets.stream().map(Member::new).toList();
         passes = members.stream()
                 .filter(member -> member.accumulator.findWordUpdate(kind) != null)
@@ -41,7 +43,9 @@ final class BatchAdder {
     /** Returns an input that adds what the {@link SharedAccumulator#partials} of {@code targets} hold at that time. */
     static AggregateTable.Input bindOwnPartials(GroupStore store, List<SharedAccumulator> targets) {
         BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, targets);
-        Vector[] partials = targets.stream().flatMap(shared -> Arrays.stream(shared.partials())).toArray(Vector[]::new);
+        Vector[] partials = targets.stream()
+                .flatMap(shared -> Arrays.stream(shared.partials()))
+                .toArray(Vector[]::new);
         return (groups, rowCount) -> adder.addBatch(partials, groups, rowCount);
     }
 
@@ -77,12 +81,15 @@ final class BatchAdder {
 
         Member(SharedAccumulator shared) {
             accumulator = shared.accumulator();
-            columnIndexes = shared.listInputs(kind).stream().mapToInt(columns::indexOf).toArray();
+            columnIndexes =
+                    shared.listInputs(kind).stream().mapToInt(columns::indexOf).toArray();
             inputs = new Vector[columnIndexes.length];
         }
 
         UpdateCall createCall() {
-            return new UpdateCall(Objects.requireNonNull(accumulator.findWordUpdate(kind)), Arrays.stream(columnIndexes).boxed().toList());
+            return new UpdateCall(
+                    Objects.requireNonNull(accumulator.findWordUpdate(kind)),
+                    Arrays.stream(columnIndexes).boxed().toList());
         }
 
         void addRemainder(Vector[] vectors, int[] groups, int rowCount) {
@@ -103,8 +110,10 @@ final class BatchAdder {
         private final UpdateLoop markedLoop;
 
         Pass(List<Member> passMembers) {
-            accumulators = passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
-            List<UpdateCall> calls = passMembers.stream().map(Member::createCall).toList();
+            accumulators =
+                    passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
+            List<UpdateCall> calls =
+                    passMembers.stream().map(Member::createCall).toList();
             plainLoop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(calls, store.getStride(), false));
             markedLoop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(calls, store.getStride(), true));
         }

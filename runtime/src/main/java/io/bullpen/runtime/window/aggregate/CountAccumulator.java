@@ -45,14 +45,12 @@ final class CountAccumulator implements Accumulator {
         state[index] += count;
     }
 
-
-
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
         writeCounts(groups, rowCount, partials[0]);
     }
 
-void writeCounts(int[] groups, int rowCount, Vector target) {
+    void writeCounts(int[] groups, int rowCount, Vector target) {
         store.gatherWords(offset, groups, rowCount, target);
     }
 

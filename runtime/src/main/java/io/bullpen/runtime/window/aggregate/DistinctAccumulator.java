@@ -47,8 +47,6 @@ final class DistinctAccumulator extends ObjectAccumulator<Int2IntOpenHashMap> {
         }
     }
 
-
-
     @Override
     void serializeObject(Int2IntOpenHashMap set, ByteWriter target) {
         // In hash order, the values would form long probe sequences in a receiving set while it is still small.

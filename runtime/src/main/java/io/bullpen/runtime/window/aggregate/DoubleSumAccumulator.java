@@ -1,15 +1,15 @@
 package io.bullpen.runtime.window.aggregate;
-import java.util.function.IntToLongFunction;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.data.EvaluationError;
-import io.bullpen.runtime.state.ExactSum;
-import io.bullpen.plan.expression.Expression;
-import java.util.List;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.state.ExactSum;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * The exact sum of a DOUBLE argument, as {@code high + low + residue}. The first two are doubles in the group's words:
@@ -31,7 +31,10 @@ final class DoubleSumAccumulator implements Accumulator {
 
     @Override
     public List<ColumnReference> getPartialColumns() {
-        return List.of(new ColumnReference("#high", SqlType.DOUBLE), new ColumnReference("#low", SqlType.DOUBLE), residues.getPartialColumns().getFirst());
+        return List.of(
+                new ColumnReference("#high", SqlType.DOUBLE),
+                new ColumnReference("#low", SqlType.DOUBLE),
+                residues.getPartialColumns().getFirst());
     }
 
     @Override

@@ -1,11 +1,10 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.data.SqlType;
-import io.bullpen.data.Vector;
-
-import io.bullpen.data.TypeKind;
 
 /** MIN or MAX. A value of a single word starts as the identity, so its update has no branch. */
 final class ExtremeAccumulator extends SelectingAccumulator {
@@ -18,7 +17,8 @@ final class ExtremeAccumulator extends SelectingAccumulator {
 
     @Override
     WordUpdate createWordUpdate() {
-        String methodName = (minimum ? "keepMinimum" : "keepMaximum") + (argument.type().kind() == TypeKind.DOUBLE ? "Double" : "");
+        String methodName =
+                (minimum ? "keepMinimum" : "keepMaximum") + (argument.type().kind() == TypeKind.DOUBLE ? "Double" : "");
         return new WordUpdate(getClass(), methodName, value.getOffset(), 1, presence);
     }
 
@@ -31,11 +31,13 @@ final class ExtremeAccumulator extends SelectingAccumulator {
     }
 
     void keepMinimumDouble(long[] state, int index, long word) {
-        state[index] = Double.doubleToRawLongBits(Math.min(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
+        state[index] = Double.doubleToRawLongBits(
+                Math.min(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
     }
 
     void keepMaximumDouble(long[] state, int index, long word) {
-        state[index] = Double.doubleToRawLongBits(Math.max(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
+        state[index] = Double.doubleToRawLongBits(
+                Math.max(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
     }
 
     @Override

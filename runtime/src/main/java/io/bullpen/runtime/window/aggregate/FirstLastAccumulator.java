@@ -1,12 +1,12 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import java.util.List;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.data.Position;
-import io.bullpen.data.Vector;
+import java.util.List;
 
 /** FIRST_VALUE or LAST_VALUE of input in any order. The value's time and sequence follow it, XOR {@code orderMask}. */
 final class FirstLastAccumulator extends SelectingAccumulator {
@@ -47,8 +47,11 @@ final class FirstLastAccumulator extends SelectingAccumulator {
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
-        return selectPosition(store.getWords(), group * store.getStride() + positionOffset,
-                inputs[1].getWords()[row] ^ orderMask, inputs[2].getWords()[row] ^ orderMask);
+        return selectPosition(
+                store.getWords(),
+                group * store.getStride() + positionOffset,
+                inputs[1].getWords()[row] ^ orderMask,
+                inputs[2].getWords()[row] ^ orderMask);
     }
 
     @Override

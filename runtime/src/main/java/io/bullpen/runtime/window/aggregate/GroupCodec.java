@@ -83,9 +83,9 @@ public final class GroupCodec {
                     Stream.generate(source::readSlice).limit(stateCount).toList();
             if (rows.length > 0) {
                 for (int i = 0; i < restored.size(); i++) {
-readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i));
-}
-input.addBatch(groups, rows.length);
+                    readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i));
+                }
+                input.addBatch(groups, rows.length);
             }
         };
     }

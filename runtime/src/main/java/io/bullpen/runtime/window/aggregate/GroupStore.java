@@ -1,12 +1,9 @@
 package io.bullpen.runtime.window.aggregate;
 
-import java.util.BitSet;
-
 import io.bullpen.data.Vector;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The fixed-width state of all groups. The words of a group are adjacent, so a rare key costs one or two cache
@@ -23,10 +20,10 @@ final class GroupStore {
     private long[] words = {};
     private int peakGroupCount;
 
-/** No group below it is free. */
-private int searchStart;
+    /** No group below it is free. */
+    private int searchStart;
 
-private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
+    private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchGroups}. */
     long prefetchedBits;
@@ -104,7 +101,9 @@ private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
     /** Allocates the lowest free range of {@code groupCount} groups, and returns its first. */
     int allocateGroups(int groupCount) {
         int first = usedGroups.nextClearBit(searchStart);
-        for (int end = usedGroups.nextSetBit(first); end >= 0 && end - first < groupCount; end = usedGroups.nextSetBit(first)) {
+        for (int end = usedGroups.nextSetBit(first);
+                end >= 0 && end - first < groupCount;
+                end = usedGroups.nextSetBit(first)) {
             first = usedGroups.nextClearBit(end);
         }
         usedGroups.set(first, first + groupCount);
@@ -123,9 +122,9 @@ private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
         int stride = getStride();
         long bits = 0;
         for (int i = 0; i < groupCount; i++) {
-int start = groups[i] * stride;
-bits |= words[start] | words[start + stride - 1];
-}
+            int start = groups[i] * stride;
+            bits |= words[start] | words[start + stride - 1];
+        }
         prefetchedBits = bits;
     }
 
@@ -136,10 +135,10 @@ bits |= words[start] | words[start + stride - 1];
     /** Empties the groups now, while they are still in the cache. */
     void releaseGroups(int[] groups, int groupCount) {
         for (int i = 0; i < groupCount; i++) {
-resetGroup(groups[i]);
-usedGroups.clear(groups[i]);
-searchStart = Math.min(searchStart, groups[i]);
-}
+            resetGroup(groups[i]);
+            usedGroups.clear(groups[i]);
+            searchStart = Math.min(searchStart, groups[i]);
+        }
     }
 
     void releaseEmptyGroups(int firstGroup, int groupCount) {
@@ -150,8 +149,6 @@ searchStart = Math.min(searchStart, groups[i]);
     long getRetainedBytes() {
         return (long) words.length * Long.BYTES + usedGroups.size() / Byte.SIZE;
     }
-
-
 
     private void appendGroups(int minGroupCount) {
         words = LongArrays.grow(words, Math.multiplyExact(minGroupCount, getStride()));

@@ -1,14 +1,13 @@
 package io.bullpen.runtime.window.aggregate;
-import java.util.function.IntToLongFunction;
 
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.data.Decimals;
-import io.bullpen.plan.expression.Expression;
-import java.util.List;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
-
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Sums integers or unscaled decimals in 192 bits, which no number of rows can overflow. The sum is

@@ -23,8 +23,6 @@ abstract class ObjectAccumulator<T> implements Accumulator {
         this.objects = objects;
     }
 
-    
-
     abstract void serializeObject(T object, ByteWriter target);
 
     abstract void addSerialized(T object, ByteReader source);
@@ -38,8 +36,6 @@ abstract class ObjectAccumulator<T> implements Accumulator {
     public final List<Expression> getInputs() {
         return List.of(argument);
     }
-
-
 
     @Override
     public final void addPartials(Vector[] partials, int[] groups, int rowCount) {

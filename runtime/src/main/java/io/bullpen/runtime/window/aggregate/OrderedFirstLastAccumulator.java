@@ -1,8 +1,8 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.data.Vector;
 
 /** FIRST_VALUE or LAST_VALUE of values or partials that reach each group in event order, so it needs no positions. */
 final class OrderedFirstLastAccumulator extends SelectingAccumulator {

@@ -1,10 +1,10 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.bullpen.data.Vector;
 
 /** An aggregate whose result is one of its input values. */
 abstract class SelectingAccumulator implements Accumulator {

@@ -1,11 +1,10 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.plan.expression.Expression;
-
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,7 +26,8 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
     /** Empties {@code vector}. Aggregated strings rarely repeat, so each batch gets a dictionary of its own. */
     static void resetVector(Vector vector, int rowCount) {
         vector.reset(rowCount);
-        if (vector.getType().kind() == TypeKind.VARCHAR && vector.getDictionary().size() > 0) {
+        if (vector.getType().kind() == TypeKind.VARCHAR
+                && vector.getDictionary().size() > 0) {
             vector.setDictionary(new StringDictionary());
         }
     }

@@ -1,7 +1,6 @@
 package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.ByteReader;
-
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
@@ -16,14 +15,14 @@ import java.util.Arrays;
  */
 final class StoredValue {
     private static final int STRING_OVERHEAD_BYTES = 40;
-private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
-private static final long LONG_STRING = -1;
+    private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+    private static final long LONG_STRING = -1;
 
     private final TypeKind kind;
     private final boolean wide;
     private final GroupStore store;
     private final int offset;
-private final ByteWriter shortString = new ByteWriter(0);
+    private final ByteWriter shortString = new ByteWriter(0);
     private final GroupObjects<ByteWriter> strings = new GroupObjects<>(
             () -> new ByteWriter(0), bytes -> STRING_OVERHEAD_BYTES + (long) bytes.getArray().length);
 
@@ -50,7 +49,8 @@ private final ByteWriter shortString = new ByteWriter(0);
 
     void storeValue(int group, Vector source, int row) {
         long word = source.getWords()[row];
-        store.getWords()[getIndex(group)] = kind == TypeKind.VARCHAR ? copyString(source.getDictionary(), (int) word, group) : word;
+        store.getWords()[getIndex(group)] =
+                kind == TypeKind.VARCHAR ? copyString(source.getDictionary(), (int) word, group) : word;
         if (wide) {
             store.getWords()[getIndex(group) + 1] = source.getHighWord(row);
         }
@@ -107,7 +107,8 @@ private final ByteWriter shortString = new ByteWriter(0);
     private long copyString(StringDictionary dictionary, int code, int group) {
         int length = dictionary.getLength(code);
         if (length < Long.BYTES) {
-            return ((long) length << LENGTH_SHIFT) | ByteReader.getPartialLong(dictionary.getBytes(), dictionary.getOffset(code), length);
+            return ((long) length << LENGTH_SHIFT)
+                    | ByteReader.getPartialLong(dictionary.getBytes(), dictionary.getOffset(code), length);
         }
         ByteWriter bytes = strings.getOrCreateObject(group);
         bytes.setLength(0);

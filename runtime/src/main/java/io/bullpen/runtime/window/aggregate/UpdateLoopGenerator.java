@@ -1,17 +1,10 @@
 package io.bullpen.runtime.window.aggregate;
 
-import java.util.ArrayList;
-import io.bullpen.runtime.GeneratedClasses;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import io.bullpen.runtime.GeneratedClasses;
 import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -19,6 +12,12 @@ import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Generates {@link UpdateLoop}s. With a pass per accumulator, each would wait in turn for a group's cache lines and
@@ -67,7 +66,8 @@ final class UpdateLoopGenerator {
     }
 
     private void emitLoop() {
-        int[] accumulatorSlots = IntStream.range(0, shape.calls().size()).map(this::emitLocals).toArray();
+        int[] accumulatorSlots =
+                IntStream.range(0, shape.calls().size()).map(this::emitLocals).toArray();
         code.iconst_0().istore(rowSlot);
         Label nextRow = code.newBoundLabel();
         Label end = code.newLabel();
@@ -81,10 +81,12 @@ final class UpdateLoopGenerator {
     private int emitLocals(int callIndex) {
         UpdateCall call = shape.calls().get(callIndex);
         for (int columnIndex : call.columnIndexes()) {
-            slotsByColumn.computeIfAbsent(columnIndex, _ -> new ColumnSlots(
-                    storeLocal(loadElement(WORDS_SLOT, columnIndex)),
-                    storeLocal(loadElement(MARKS_SLOT, columnIndex)),
-                    code.allocateLocal(TypeKind.LONG)));
+            slotsByColumn.computeIfAbsent(
+                    columnIndex,
+                    _ -> new ColumnSlots(
+                            storeLocal(loadElement(WORDS_SLOT, columnIndex)),
+                            storeLocal(loadElement(MARKS_SLOT, columnIndex)),
+                            code.allocateLocal(TypeKind.LONG)));
         }
         return storeLocal(loadElement(ACCUMULATORS_SLOT, callIndex).checkcast(describeOwner(call.update())));
     }
@@ -92,7 +94,10 @@ final class UpdateLoopGenerator {
     private void emitRow(int[] accumulatorSlots) {
         code.aload(GROUPS_SLOT).iload(rowSlot).iaload();
         code.loadConstant(shape.stride()).imul().istore(startSlot);
-        slotsByColumn.values().forEach(slots -> code.aload(slots.words()).iload(rowSlot).laload().lstore(slots.rowWord()));
+        slotsByColumn
+                .values()
+                .forEach(slots ->
+                        code.aload(slots.words()).iload(rowSlot).laload().lstore(slots.rowWord()));
         Map<Integer, Long> presenceMasksByOffset = new TreeMap<>();
         for (int i = 0; i < accumulatorSlots.length; i++) {
             UpdateCall call = shape.calls().get(i);
@@ -116,7 +121,10 @@ final class UpdateLoopGenerator {
         }
         PresenceBit presence = call.update().presence();
         if (presence != null && call.update().onlyIfAbsent()) {
-            loadStateAndIndex(presence.offset()).laload().loadConstant(presence.mask()).land();
+            loadStateAndIndex(presence.offset())
+                    .laload()
+                    .loadConstant(presence.mask())
+                    .land();
             code.lconst_0().lcmp().ifne(afterCall);
         }
     }

@@ -11,8 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param onlyIfAbsent true if the loop omits the call once that bit is set
  */
 record WordUpdate(
-        Class<? extends Accumulator> owner, String methodName, int offset, int wordCount, @Nullable PresenceBit presence, boolean onlyIfAbsent) {
-    WordUpdate(Class<? extends Accumulator> owner, String methodName, int offset, int wordCount, @Nullable PresenceBit presence) {
+        Class<? extends Accumulator> owner,
+        String methodName,
+        int offset,
+        int wordCount,
+        @Nullable PresenceBit presence,
+        boolean onlyIfAbsent) {
+    WordUpdate(
+            Class<? extends Accumulator> owner,
+            String methodName,
+            int offset,
+            int wordCount,
+            @Nullable PresenceBit presence) {
         this(owner, methodName, offset, wordCount, presence, false);
     }
 }
