@@ -23,13 +23,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates a {@link Slicing}. The split keys divide the key groups into ranges in proportion to their shares, and each
- * maps the step's times linearly onto its range. So all tasks get equally many sliced rows, whatever their number, and
- * k keys on n tasks form fewer than k + n slices.
+ * Evaluates a {@link Slicing}. The split keys form layers of about equal shares. Those of a layer divide the key groups
+ * into ranges in proportion to their shares, and each maps the step's times linearly onto its range. So all tasks get
+ * equally many sliced rows, whatever their number. Keys differ in the work per row, which the layers average out.
  *
  * <pre>
- * keys:  |             A, 50%              | B, 20%     | C |
- * tasks: |      0      |     1      |     2      |    3     |
+ * layer 0: |             A, 8%               |  D, 3%     | F |
+ * layer 1: | G |  E, 2% |    C, 4%      |        B, 5%        |
+ * tasks:   |      0      |     1      |     2      |    3     |
  * </pre>
  */
 public final class SliceRouter implements RowSelector {
@@ -40,8 +41,9 @@ public final class SliceRouter implements RowSelector {
     private final ColumnReader timeColumn;
     /** Keys are matched by hash. A collision splits one more key, in every task alike. */
     private final Long2IntOpenHashMap rangesByHash = new Long2IntOpenHashMap(16, 0.25f);
-    /** The first key group of each range, followed by the key group count. */
+
     private final double[] rangeStarts;
+    private final double[] rangeWidths;
 
     private long[] hashes = {};
     private int[] rangesByRow = {};
@@ -54,7 +56,9 @@ public final class SliceRouter implements RowSelector {
         keyColumn = column == null ? null : input.bind(column);
         timeColumn = input.bind(PhysicalOperator.TIME);
         List<KeySplit.SplitKey> keys = slicing.keys();
-        rangeStarts = new double[Math.max(1, keys.size()) + 1];
+        rangeStarts = new double[Math.max(1, keys.size())];
+        rangeWidths = new double[rangeStarts.length];
+        rangeWidths[0] = KeyGroups.COUNT;
         rangesByHash.defaultReturnValue(UNSPLIT);
         if (column != null) {
             SqlType type = column.type();
@@ -65,15 +69,31 @@ public final class SliceRouter implements RowSelector {
                                     .map(key -> new Literal(key.text(), type).toValue())
                                     .toList()),
                     keys.size());
-            double totalShare =
-                    keys.stream().mapToDouble(KeySplit.SplitKey::share).sum();
             for (int range = 0; range < keys.size(); range++) {
                 rangesByHash.put(hashes[range], range);
-                rangeStarts[range + 1] =
-                        rangeStarts[range] + KeyGroups.COUNT * keys.get(range).share() / totalShare;
             }
+            assignRanges(keys);
         }
-        rangeStarts[rangeStarts.length - 1] = KeyGroups.COUNT;
+    }
+
+    private void assignRanges(List<KeySplit.SplitKey> keys) {
+        double[] layerShares = new double[Slicing.LAYER_COUNT];
+        int[] layers = new int[keys.size()];
+        for (int range = 0; range < keys.size(); range++) {
+            for (int layer = 1; layer < layerShares.length; layer++) {
+                layers[range] = layerShares[layer] < layerShares[layers[range]] ? layer : layers[range];
+            }
+            rangeStarts[range] = layerShares[layers[range]];
+            layerShares[layers[range]] += keys.get(range).share();
+        }
+        for (int range = 0; range < keys.size(); range++) {
+            double scale = KeyGroups.COUNT / layerShares[layers[range]];
+            double start = rangeStarts[range] * scale;
+            rangeWidths[range] = keys.get(range).share() * scale;
+            // Every other layer is reversed, so that the most frequent keys do not all begin at task 0.
+            rangeStarts[range] =
+                    layers[range] % 2 == 0 ? start : Math.max(0, KeyGroups.COUNT - start - rangeWidths[range]);
+        }
     }
 
     /** Returns the filter that selects the sliced keys of an operator. */
@@ -114,7 +134,7 @@ public final class SliceRouter implements RowSelector {
             int range = rangesByRow[row];
             if (range != UNSPLIT) {
                 double fraction = ((times[row] - startNanos) >>> 1) * scale;
-                double keyGroup = rangeStarts[range] + fraction * (rangeStarts[range + 1] - rangeStarts[range]);
+                double keyGroup = rangeStarts[range] + fraction * rangeWidths[range];
                 keyGroups[row] = Math.min((int) keyGroup, KeyGroups.COUNT - 1);
             }
         }

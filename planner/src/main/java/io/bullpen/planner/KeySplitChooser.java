@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import java.util.HashMap;
@@ -94,7 +95,8 @@ public record KeySplitChooser(int taskCount, int sampledRowCount) {
             double share = removeNoise(key.share(), Objects.requireNonNullElse(unsplitShares.remove(key.text()), 0.0));
             unsplitShare -= share;
             // A key that covers less than one task is averaged with the others there.
-            double coveredTaskCount = Math.max(1, taskCount * key.share() / plannedShare);
+            double coveredTaskCount =
+                    Math.clamp(Slicing.LAYER_COUNT * taskCount * key.share() / plannedShare, 1, taskCount);
             sliceLoad = Math.max(sliceLoad, plannedShare + (share - key.share()) * taskCount / coveredTaskCount);
         }
         double largestShare = unsplitShares.values().stream().reduce(getMinShare(), Math::max);

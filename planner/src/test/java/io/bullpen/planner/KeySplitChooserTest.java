@@ -43,7 +43,7 @@ class KeySplitChooserTest {
                         .getFirst()
                         .text())
                 .isEqualTo("B");
-        assertThat(chooseSplit(16, "A", 0.5, current)
+        assertThat(chooseSplit(200, "A", 0.5, chooseSplit(200, "A", 0.08, null).orElseThrow())
                         .orElseThrow()
                         .keys()
                         .getFirst()

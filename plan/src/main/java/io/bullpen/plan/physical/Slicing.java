@@ -12,4 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Slicing(@Nullable ColumnReference column, List<KeySplit.SplitKey> keys) {
     public static final Slicing ALL_ROWS = new Slicing(null, List.of());
+
+    /** The split keys form this many sets, each of which covers all tasks. See journal/hot-keys.md. */
+    public static final int LAYER_COUNT = 4;
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * cost one lookup of the source columns that determine their keys. Only the others are evaluated.
  */
 public final class InputSelection implements SourceSelector {
-    private static final int CACHE_SLOT_COUNT = 1 << 19;
+    private static final int MAX_CACHE_SLOT_COUNT = 1 << 21;
     private static final int MAX_GROUP_SIZE = 16;
     private static final long QUERY_BITS = (1L << MAX_GROUP_SIZE) - 1;
 
@@ -53,12 +53,12 @@ public final class InputSelection implements SourceSelector {
     private record QueryGroup(List<Integer> columnIndexes, List<SampledQuery> queries, AtomicLongArray cache) {}
 
     private InputSelection(List<SampledQuery> queries, Map<String, ReferenceEntry> references) {
+        int slotCount = Integer.highestOneBit(MAX_CACHE_SLOT_COUNT / (1 + queries.size() / MAX_GROUP_SIZE));
         queries.stream()
                 .collect(Collectors.groupingBy(query -> query.possibleKeys().getSourceColumnIndexes()))
                 .forEach((indexes, group) -> group.stream()
                         .gather(Gatherers.windowFixed(MAX_GROUP_SIZE))
-                        .forEach(part ->
-                                groups.add(new QueryGroup(indexes, part, new AtomicLongArray(CACHE_SLOT_COUNT)))));
+                        .forEach(part -> groups.add(new QueryGroup(indexes, part, new AtomicLongArray(slotCount)))));
         changeTimes = references.values().stream()
                 .flatMap(entry -> entry.changes().stream())
                 .mapToLong(ReferenceEntry.Change::timeNanos)
@@ -152,7 +152,7 @@ public final class InputSelection implements SourceSelector {
         for (int index : group.columnIndexes()) {
             hash = TextHash.appendWord(hash, columnHashes[index]);
         }
-        int slot = (int) hash & (CACHE_SLOT_COUNT - 1);
+        int slot = (int) hash & (group.cache().length() - 1);
         long entry = group.cache().getOpaque(slot);
         if ((entry & ~QUERY_BITS) != (hash & ~QUERY_BITS)) {
             EventRow row = decoder.get();

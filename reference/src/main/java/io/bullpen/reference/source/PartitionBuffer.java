@@ -38,8 +38,7 @@ final class PartitionBuffer {
     /** The hashes of partitioning values that belong to this partition. */
     private final Set<Long> checkedKeyHashes = new HashSet<>();
 
-    /** Null if every record must be decoded. */
-    private final @Nullable AvroScanner scanner;
+    private final boolean skipsRecords;
 
     PartitionBuffer(SourceSnapshot source, int partition, SourceSelector selector) {
         this.partition = partition;
@@ -47,8 +46,7 @@ final class PartitionBuffer {
         table = source.table();
         endOffset = source.ranges().get(partition).end();
         classifier = new PartitionClassifier(table, partition, source.advances());
-        boolean skipsRecords = table.format() == DataFormat.AVRO && !selector.equals(SourceSelector.ALL_ROWS);
-        scanner = skipsRecords ? new AvroScanner(table) : null;
+        skipsRecords = table.format() == DataFormat.AVRO && !selector.equals(SourceSelector.ALL_ROWS);
     }
 
     long getWatermarkNanos() {
@@ -66,9 +64,10 @@ final class PartitionBuffer {
     /** Drops the rows at or above {@code limitNanos}, which can never become final. */
     void addRecords(RecordCursor records, long limitNanos) {
         List<EventRow> chunk = new ArrayList<>();
-        Supplier<EventRow> decoder = () -> decodeScannedRow(records);
+        AvroScanner scanner = new AvroScanner(table);
+        Supplier<EventRow> decoder = () -> decodeScannedRow(records, scanner.getTimeNanos());
         while (records.advance() && records.getOffset() < endOffset) {
-            if (trySkipRecord(records, decoder)) {
+            if (skipsRecords && trySkipRecord(records, scanner, decoder)) {
                 continue;
             }
             switch (classifier.classifyRecord(CommittedRecord.copyOf(records))) {
@@ -97,9 +96,8 @@ final class PartitionBuffer {
         excludedRecords.clear();
     }
 
-    private boolean trySkipRecord(RecordCursor record, Supplier<EventRow> decoder) {
-        return scanner != null
-                && record.getValueLength() <= PartitionClassifier.MAX_VALUE_BYTES
+    private boolean trySkipRecord(RecordCursor record, AvroScanner scanner, Supplier<EventRow> decoder) {
+        return record.getValueLength() <= PartitionClassifier.MAX_VALUE_BYTES
                 && scanner.scanRecord(record.getValueArray(), record.getValueOffset(), record.getValueLength())
                 && !selector.mayNeedRow(scanner.getTimeNanos(), scanner.getColumnHashes(), decoder)
                 && isInItsPartition(scanner.getColumnHashes(), decoder)
@@ -120,13 +118,12 @@ final class PartitionBuffer {
                         && checkedKeyHashes.add(hash));
     }
 
-    private EventRow decodeScannedRow(RecordCursor record) {
+    private EventRow decodeScannedRow(RecordCursor record, long timeNanos) {
         try {
             @Nullable
             Object[] values = RowFormats.decodeRow(
                     Objects.requireNonNull(record.getValue()).copyBytes(), table);
-            return EventRow.ofSource(
-                    Objects.requireNonNull(scanner).getTimeNanos(), partition, record.getOffset(), values);
+            return EventRow.ofSource(timeNanos, partition, record.getOffset(), values);
         } catch (IOException failure) {
             throw new UncheckedIOException(
                     "AvroScanner accepted the invalid record at offset " + record.getOffset(), failure);
