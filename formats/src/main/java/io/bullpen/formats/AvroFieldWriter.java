@@ -1,6 +1,5 @@
 package io.bullpen.formats;
 
-import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.StringDictionary;
@@ -32,35 +31,51 @@ final class AvroFieldWriter extends FieldWriter {
 
     @Override
     int putBoolean(byte[] target, int index, int row) {
-        return putBytes(target, putBranch(target, index), column.getWords()[row], 1);
+        return putBytes(target, putPrefix(target, index), words[row], 1);
     }
 
     @Override
     int putInteger(byte[] target, int index, int row) {
-        return ByteWriter.putPaddedVarint(target, putBranch(target, index), column.getWords()[row]);
+        return ByteWriter.putPaddedVarint(target, putPrefix(target, index), words[row]);
     }
 
     @Override
     int putDouble(byte[] target, int index, int row) {
-        return putBytes(target, putBranch(target, index), column.getWords()[row], Double.BYTES);
+        return putBytes(target, putPrefix(target, index), words[row], Double.BYTES);
+    }
+
+    /** Writes the shortest big-endian two's-complement form, after its length. */
+    @Override
+    int putDecimal(byte[] target, int index, int row) {
+        return putLeadingWord(target, putPrefix(target, index), words[row], 0);
     }
 
     @Override
-    int putDecimal(byte[] target, int index, int row) {
-        return putUnscaled(target, putBranch(target, index), column.getHighWord(row), column.getWords()[row]);
+    int putWideDecimal(byte[] target, int index, int row) {
+        int lowStart = putLeadingWord(target, putPrefix(target, index), column.getHighWord(row), Long.BYTES);
+        return putBytes(target, lowStart, Long.reverseBytes(words[row]), Long.BYTES);
     }
 
     @Override
     int putTimestamp(byte[] target, int index, int row) {
-        return ByteWriter.putPaddedVarint(target, putBranch(target, index), toEpoch(column.getWords()[row]));
+        return ByteWriter.putPaddedVarint(target, putPrefix(target, index), toEpoch(words[row]));
     }
 
     @Override
-    int putString(byte[] target, int index, int row) {
-        return putEntry(target, putBranch(target, index), column.getDictionary(), (int) column.getWords()[row]);
+    int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
+        int length = dictionary.getLength(code);
+        int start = ByteWriter.putVarint(target, index, length);
+        System.arraycopy(dictionary.getBytes(), dictionary.getOffset(code), target, start, length);
+        return start + length;
     }
 
-    private int putBranch(byte[] target, int index) {
+    @Override
+    long packString(long firstWord, int length) {
+        return packBytes((firstWord << Byte.SIZE) | (2L * length), length + 1);
+    }
+
+    @Override
+    int putPrefix(byte[] target, int index) {
         target[index] = VALUE_BRANCH;
         return index + branchBytes;
     }
@@ -77,28 +92,10 @@ final class AvroFieldWriter extends FieldWriter {
         return index + length;
     }
 
-    /** Writes the shortest big-endian two's-complement form, after its length. */
-    private static int putUnscaled(byte[] target, int index, long high, long low) {
-        boolean wide = high != low >> 63;
-        long leading = wide ? high : low;
-        int length = (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(leading ^ (leading >> 63))) >>> 3;
-        int end = putBytes(target, index + 1, Long.reverseBytes(leading << (Long.SIZE - Byte.SIZE * length)), length);
-        if (wide) {
-            end = putBytes(target, end, Long.reverseBytes(low), Long.BYTES);
-        }
-        target[index] = (byte) ((end - index - 1) << 1);
-        return end;
-    }
-
-    private static int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
-        int offset = dictionary.getOffset(code);
-        int length = dictionary.getLength(code);
-        if (length < Long.BYTES) {
-            long word = ByteReader.getLong(dictionary.getBytes(), offset);
-            return putBytes(target, index, (word << Byte.SIZE) | (2L * length), length + 1);
-        }
-        int start = ByteWriter.putVarint(target, index, length);
-        System.arraycopy(dictionary.getBytes(), offset, target, start, length);
-        return start + length;
+    /** Writes a decimal's length, which includes {@code followingBytes}, and the significant bytes of {@code word}. */
+    private static int putLeadingWord(byte[] target, int index, long word, int followingBytes) {
+        int length = (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(word ^ (word >> 63))) >>> 3;
+        target[index] = (byte) ((length + followingBytes) << 1);
+        return putBytes(target, index + 1, Long.reverseBytes(word << (Long.SIZE - Byte.SIZE * length)), length);
     }
 }

@@ -1,25 +1,39 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 
 /**
- * Writes the values of one column. {@link FieldSequence} calls the {@code put} method of the column's type, which
- * returns the index after the field and may change the 8 bytes from there.
+ * Writes the values of one column, in chunks of selected rows. A {@link RecordLoop} calls the {@code put} method of the
+ * column's type, which returns the index after the field and may change the 8 bytes from there.
+ *
+ * <p>The strings of a chunk are first <em>packed</em> in a loop of their own, in which the cache misses of the dictionary
+ * overlap. A packed string has its encoding in the low 7 bytes of a word, and the encoding's length in the high byte.
  */
 abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
-    private static final int MAX_SHORT_STRING_BYTES = 32;
+    static final int CHUNK_ROWS = 256;
+    static final long NOT_PACKED = -1;
+
+    private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
 
     final SqlType type;
     Vector column;
+    long[] words = {};
+
     private final ByteConstant nullField;
+    private final long[] packedStrings;
+    private int[] rows = {};
+    private boolean plain;
 
     FieldWriter(SqlType type, String nullField) {
         this.type = type;
         this.nullField = new ByteConstant(nullField);
         column = new Vector(type);
+        packedStrings = new long[type.kind() == TypeKind.VARCHAR ? CHUNK_ROWS : 0];
     }
 
     /** Returns the most bytes by which a field, apart from the contents of a string, exceeds a NULL field. */
@@ -27,6 +41,9 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
 
     /** Returns the largest number of bytes that one byte of a string becomes. */
     abstract int getMaxExpansion();
+
+    /** Writes what precedes any value that is not NULL. */
+    abstract int putPrefix(byte[] target, int index);
 
     abstract int putBoolean(byte[] target, int index, int row);
 
@@ -36,36 +53,69 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
 
     abstract int putDecimal(byte[] target, int index, int row);
 
+    abstract int putWideDecimal(byte[] target, int index, int row);
+
     abstract int putTimestamp(byte[] target, int index, int row);
 
-    abstract int putString(byte[] target, int index, int row);
+    /** Writes any string, without the prefix. */
+    abstract int putEntry(byte[] target, int index, StringDictionary dictionary, int code);
 
-    final boolean isNull(int row) {
-        return column.getMark(row) != Vector.PRESENT;
+    /** Packs the string of {@code length} bytes that starts with {@code firstWord}, or returns {@link #NOT_PACKED}. */
+    abstract long packString(long firstWord, int length);
+
+    /** Writes the string of the row {@code rows[selectionIndex]}. */
+    final int putString(byte[] target, int index, int selectionIndex) {
+        int start = putPrefix(target, index);
+        long packed = packedStrings[selectionIndex & (CHUNK_ROWS - 1)];
+        if (packed == NOT_PACKED) {
+            return putEntry(target, start, column.getDictionary(), (int) words[rows[selectionIndex]]);
+        }
+        ByteWriter.putLong(target, start, packed);
+        return start + (int) (packed >>> LENGTH_SHIFT);
     }
 
-    final int putNull(byte[] target, int index, int row) {
-        return nullField.copyTo(target, index);
+    /** Returns true if the row's word alone describes its value. */
+    final boolean isWord(int row) {
+        return plain || (column.getMark(row) == Vector.PRESENT && column.getHighWord(row) == words[row] >> 63);
     }
 
-    /** Starts a batch, and returns a bound on the size of the field in any of its selected rows. */
-    final int bindColumn(Vector batch, int[] rows, int count) {
+    final int putNullOrWide(byte[] target, int index, int row) {
+        return column.getMark(row) == Vector.PRESENT
+                ? putWideDecimal(target, index, row)
+                : nullField.copyTo(target, index);
+    }
+
+    /** Starts the chunk {@code [first, end)} of {@code selectedRows}, and returns a bound on the size of its fields. */
+    final int beginChunk(Vector batch, int[] selectedRows, int first, int end) {
         column = batch;
-        int maxLength = type.kind() == TypeKind.VARCHAR ? boundStringLength(rows, count) : 0;
+        words = batch.getWords();
+        plain = batch.isPlain();
+        rows = selectedRows;
+        int maxLength = packedStrings.length > 0 ? packStrings(words, rows, first, end) : 0;
         return nullField.getLength() + getMaxValueBytes() + getMaxExpansion() * maxLength;
     }
 
-    /** Looks at the rows only if one long entry of the dictionary would otherwise inflate every buffer. */
-    private int boundStringLength(int[] rows, int count) {
+    /** Packs the encoding in the low {@code length} bytes of {@code bytes}, if there is room for it. */
+    static long packBytes(long bytes, int length) {
+        return (bytes & (-1L >>> Byte.SIZE)) | ((long) length << LENGTH_SHIFT) | ((Long.BYTES - 1 - length) >> 31);
+    }
+
+    /** Returns the length of the longest string. Rows are often in key order, so a repeated string is packed once. */
+    private int packStrings(long[] codes, int[] selectedRows, int first, int end) {
         StringDictionary dictionary = column.getDictionary();
-        if (dictionary.getMaxLength() <= MAX_SHORT_STRING_BYTES) {
-            return dictionary.getMaxLength();
-        }
         int maxLength = 0;
-        for (int i = 0; i < count; i++) {
-            if (!isNull(rows[i])) {
-                maxLength = Math.max(maxLength, dictionary.getLength((int) column.getWords()[rows[i]]));
+        long code = -1;
+        long packed = NOT_PACKED;
+        for (int i = first; i < end; i++) {
+            int row = selectedRows[i];
+            if (codes[row] != code && isWord(row)) {
+                code = codes[row];
+                int length = dictionary.getLength((int) code);
+                packed =
+                        packString(ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset((int) code)), length);
+                maxLength = Math.max(maxLength, length);
             }
+            packedStrings[i - first] = packed;
         }
         return maxLength;
     }

@@ -5,36 +5,30 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.DataFormat;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends result rows to byte buffers in the {@link io.bullpen.data.EncodedRecords} layout. Selected rows must hold no
  * evaluation error, and NULL only in nullable columns. An instance belongs to one thread.
  */
 public final class RowEncoder {
-    /** The body length, the lengths of key and value, and the bytes after them that a writer may change. */
-    private static final int FRAMING_BYTES = Integer.BYTES + 2 * ByteWriter.MAX_VARINT_BYTES + Long.BYTES;
+    /** The writers of the keys, and then those of the columns. */
+    private final FieldWriter[] writers;
 
-    private static final int MAX_ONE_BYTE_VARINT = 63;
-
-    private final FieldWriter[] keyWriters;
-    private final FieldWriter[] columnWriters;
-    private final FieldSequence keyFields;
-    private final FieldSequence columnFields;
-    private final ByteConstant valueSuffix;
+    private final RecordLoop loop;
 
     private RowEncoder(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
-        keyWriters = new FieldWriter[keyTypes.size()];
-        Arrays.setAll(keyWriters, i -> TextFieldWriter.ofKeyPart(keyTypes.get(i), i));
-        columnWriters = new FieldWriter[columns.size()];
-        Arrays.setAll(columnWriters, i -> switch (format) {
+        Stream<FieldWriter> keyWriters =
+                IntStream.range(0, keyTypes.size()).mapToObj(i -> TextFieldWriter.ofKeyPart(keyTypes.get(i), i));
+        Stream<FieldWriter> columnWriters = IntStream.range(0, columns.size()).mapToObj(i -> switch (format) {
             case AVRO -> new AvroFieldWriter(columns.get(i));
             case JSON -> TextFieldWriter.ofJsonMember(columns.get(i), i);
         });
-        keyFields = FieldSequence.of(keyWriters);
-        columnFields = FieldSequence.of(columnWriters);
-        valueSuffix = new ByteConstant(format == DataFormat.JSON ? "}" : "");
+        writers = Stream.concat(keyWriters, columnWriters).toArray(FieldWriter[]::new);
+        loop = RecordLoopGenerator.getLoop(writers, keyTypes.size(), format);
     }
 
     public static RowEncoder create(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
@@ -43,54 +37,23 @@ public final class RowEncoder {
 
     /** Appends the first {@code count} of {@code rows} to {@code target}. */
     public void encodeRows(Vector[] keys, Vector[] columns, int[] rows, int count, ByteWriter target) {
-        int maxBytes = bindColumns(keys, columns, rows, count);
-        for (int i = 0; i < count; i++) {
-            appendRecord(rows[i], maxBytes, target);
-        }
+        encodeRows(keys, columns, rows, count, null, new ByteWriter[] {target});
     }
 
-    /** Appends each of the first {@code count} of {@code rows} to {@code targets[partitions[row]]}. */
+    /**
+     * Appends each of the first {@code count} of {@code rows} to {@code targets[partitions[row]]}, or to the first target
+     * if {@code partitions} is null.
+     */
     public void encodeRows(
-            Vector[] keys, Vector[] columns, int[] rows, int count, int[] partitions, ByteWriter[] targets) {
-        int maxBytes = bindColumns(keys, columns, rows, count);
-        for (int i = 0; i < count; i++) {
-            appendRecord(rows[i], maxBytes, targets[partitions[rows[i]]]);
+            Vector[] keys, Vector[] columns, int[] rows, int count, int @Nullable [] partitions, ByteWriter[] targets) {
+        for (int first = 0; first < count; first += FieldWriter.CHUNK_ROWS) {
+            int end = Math.min(count, first + FieldWriter.CHUNK_ROWS);
+            int maxBytes = RecordFraming.MAX_BYTES;
+            for (int i = 0; i < writers.length; i++) {
+                maxBytes +=
+                        writers[i].beginChunk(i < keys.length ? keys[i] : columns[i - keys.length], rows, first, end);
+            }
+            loop.appendRecords(writers, rows, first, end, partitions, targets, maxBytes);
         }
-    }
-
-    /** Returns a bound on the size of any selected row's record. */
-    private int bindColumns(Vector[] keys, Vector[] columns, int[] rows, int count) {
-        int maxBytes = FRAMING_BYTES + valueSuffix.getLength();
-        for (int i = 0; i < keyWriters.length; i++) {
-            maxBytes += keyWriters[i].bindColumn(keys[i], rows, count);
-        }
-        for (int i = 0; i < columnWriters.length; i++) {
-            maxBytes += columnWriters[i].bindColumn(columns[i], rows, count);
-        }
-        return maxBytes;
-    }
-
-    private void appendRecord(int row, int maxBytes, ByteWriter target) {
-        byte[] bytes = target.reserve(maxBytes);
-        int bodyStart = target.getLength() + Integer.BYTES;
-        int keyEnd = keyWriters.length == 0
-                ? ByteWriter.putVarint(bytes, bodyStart, -1)
-                : insertLength(bytes, bodyStart, keyFields.putFields(keyWriters, bytes, bodyStart + 1, row));
-        int fieldsEnd = columnFields.putFields(columnWriters, bytes, keyEnd + 1, row);
-        int end = insertLength(bytes, keyEnd, valueSuffix.copyTo(bytes, fieldsEnd));
-        ByteWriter.putInt(bytes, bodyStart - Integer.BYTES, end - bodyStart);
-        target.setLength(end);
-    }
-
-    /** Puts the length of the bytes in {@code (index, end)} before them, moving them if it needs more than one byte. */
-    private static int insertLength(byte[] bytes, int index, int end) {
-        int length = end - index - 1;
-        if (length > MAX_ONE_BYTE_VARINT) {
-            int varintBytes = Math.ceilDiv(Integer.SIZE + 1 - Integer.numberOfLeadingZeros(length), 7);
-            System.arraycopy(bytes, index + 1, bytes, index + varintBytes, length);
-            return ByteWriter.putVarint(bytes, index, length) + length;
-        }
-        bytes[index] = (byte) (length << 1);
-        return end;
     }
 }

@@ -23,6 +23,7 @@ final class TextFieldWriter extends FieldWriter {
             .toArray(ByteConstant[]::new);
 
     private final ByteConstant prefix;
+    private final boolean hasPrefix;
     private final boolean json;
     private final char delimiter;
     /** Characters below this one are escaped. */
@@ -35,6 +36,7 @@ final class TextFieldWriter extends FieldWriter {
         super(type, json ? prefix + "null" : prefix);
         this.prefix = new ByteConstant(prefix);
         this.json = json;
+        hasPrefix = !prefix.isEmpty();
         delimiter = json ? '"' : '|';
         firstLiteral = json ? ' ' : '\0';
         timestamps = new TimestampFormatter(type);
@@ -65,7 +67,7 @@ final class TextFieldWriter extends FieldWriter {
 
     @Override
     int putBoolean(byte[] target, int index, int row) {
-        return (column.getWords()[row] != 0 ? TRUE : FALSE).copyTo(target, prefix.copyTo(target, index));
+        return (words[row] != 0 ? TRUE : FALSE).copyTo(target, putPrefix(target, index));
     }
 
     @Override
@@ -75,25 +77,48 @@ final class TextFieldWriter extends FieldWriter {
 
     @Override
     int putDouble(byte[] target, int index, int row) {
-        return drainText(
-                target, prefix.copyTo(target, index), text.append(Double.longBitsToDouble(column.getWords()[row])));
+        return drainText(target, putPrefix(target, index), text.append(Double.longBitsToDouble(words[row])));
     }
 
     @Override
     int putDecimal(byte[] target, int index, int row) {
-        return putNumber(target, prefix.copyTo(target, index), row);
+        return words[row] == Long.MIN_VALUE
+                ? putWideDecimal(target, index, row)
+                : putNumber(target, putPrefix(target, index), words[row]);
     }
 
     @Override
     int putTimestamp(byte[] target, int index, int row) {
-        int start = putQuote(target, prefix.copyTo(target, index));
-        return putQuote(target, timestamps.putTimestamp(target, start, column.getWords()[row]));
+        int start = putQuote(target, putPrefix(target, index));
+        return putQuote(target, timestamps.putTimestamp(target, start, words[row]));
     }
 
     @Override
-    int putString(byte[] target, int index, int row) {
-        int start = putQuote(target, prefix.copyTo(target, index));
-        return putQuote(target, putEntry(target, start, column.getDictionary(), (int) column.getWords()[row]));
+    int putWideDecimal(byte[] target, int index, int row) {
+        BigDecimal value = Decimals.toBigDecimal(column.getHighWord(row), words[row], type.scale());
+        return drainText(target, putPrefix(target, index), text.append(value.toPlainString()));
+    }
+
+    @Override
+    int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
+        return putQuote(target, putCharacters(target, putQuote(target, index), dictionary, code));
+    }
+
+    @Override
+    long packString(long firstWord, int length) {
+        if (length == 0 || Long.numberOfTrailingZeros(findEscapes(firstWord)) >>> 3 < length) {
+            return NOT_PACKED;
+        }
+        if (!json) {
+            return packBytes(firstWord, length);
+        }
+        long endBit = 1L << (Byte.SIZE * length);
+        return packBytes((((firstWord & (endBit - 1)) | (endBit * '"')) << Byte.SIZE) | '"', length + 2);
+    }
+
+    @Override
+    int putPrefix(byte[] target, int index) {
+        return hasPrefix ? prefix.copyTo(target, index) : index;
     }
 
     private int putQuote(byte[] target, int index) {
@@ -101,13 +126,7 @@ final class TextFieldWriter extends FieldWriter {
         return json ? index + 1 : index;
     }
 
-    private int putNumber(byte[] target, int index, int row) {
-        long value = column.getWords()[row];
-        if (value == Long.MIN_VALUE || column.getHighWord(row) != value >> 63) {
-            Object boxed = column.getObject(row);
-            return drainText(
-                    target, index, text.append(boxed instanceof BigDecimal decimal ? decimal.toPlainString() : boxed));
-        }
+    private int putNumber(byte[] target, int index, long value) {
         target[index] = '-';
         int start = index + (int) (value >>> 63);
         long magnitude = Math.abs(value);
@@ -134,7 +153,7 @@ final class TextFieldWriter extends FieldWriter {
         return index + length;
     }
 
-    private int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
+    private int putCharacters(byte[] target, int index, StringDictionary dictionary, int code) {
         byte[] source = dictionary.getBytes();
         int offset = dictionary.getOffset(code);
         int length = dictionary.getLength(code);
@@ -144,8 +163,7 @@ final class TextFieldWriter extends FieldWriter {
         for (int copied = 0; ; copied += Long.BYTES) {
             long word = ByteReader.getLong(source, offset + copied);
             ByteWriter.putLong(target, index + copied, word);
-            long escapes =
-                    Utf8.findEqual(word, delimiter) | Utf8.findEqual(word, '\\') | Utf8.findBelow(word, firstLiteral);
+            long escapes = findEscapes(word);
             if (copied + (Long.numberOfTrailingZeros(escapes) >>> 3) >= length) {
                 return index + length;
             }
@@ -169,5 +187,10 @@ final class TextFieldWriter extends FieldWriter {
             }
         }
         return next;
+    }
+
+    /** Returns a mask whose lowest set bit is in the first byte of {@code word} that needs an escape. */
+    private long findEscapes(long word) {
+        return Utf8.findEqual(word, delimiter) | Utf8.findEqual(word, '\\') | Utf8.findBelow(word, firstLiteral);
     }
 }

@@ -3,7 +3,6 @@
  *
  * <pre>
  * source record --> RowDecoder --> vectors ... vectors --> RowEncoder --> EncodedRecords
- *                   a record at a time                     a column at a time
  * </pre>
  */
 package io.bullpen.formats;

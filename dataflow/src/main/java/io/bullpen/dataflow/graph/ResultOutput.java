@@ -13,7 +13,7 @@ import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.expression.RowSelector;
 import io.bullpen.runtime.stateless.ErrorFreeSelector;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link PhysicalOperator.Output}: encodes each result row without an error into the buffer of its partition. */
@@ -30,7 +30,7 @@ final class ResultOutput implements BatchConsumer {
     private final RowEncoder encoder;
     private final OutputBuffers buffers;
     private final SharedRecords.@Nullable View shared;
-    private int[] partitions = {};
+    private final Supplier<int[]> partitionBuffer;
 
     ResultOutput(
             PhysicalOperator.Output plan,
@@ -50,6 +50,7 @@ final class ResultOutput implements BatchConsumer {
         routingKeys = new BoundColumns(routing.keys(), input.getScope());
         router = new Router(routing);
         encoder = createEncoder(plan);
+        partitionBuffer = input.getScope().getBorrower().bindIndexArray();
     }
 
     static RowEncoder createEncoder(PhysicalOperator.Output plan) {
@@ -63,7 +64,7 @@ final class ResultOutput implements BatchConsumer {
     public void acceptBatch(int rowCount) {
         ByteWriter[] writers = buffers.openWriters();
         if (shared != null && shared.isUsable()) {
-            assignPartitions(RowSelector.Selection.listAllRows(), rowCount, rowCount);
+            int[] partitions = assignPartitions(RowSelector.Selection.listAllRows(), rowCount, rowCount);
             shared.appendRecords(rowCount, partitions, writers);
             return;
         }
@@ -71,23 +72,24 @@ final class ResultOutput implements BatchConsumer {
                 sizeLimit.removeOversizedRows(errorFreeRows.selectRows(rowCount), rowCount, errorListener);
         int count = selection.count();
         int[] rows = selection.listRows(rowCount);
-        assignPartitions(rows, count, rowCount);
+        int[] partitions = assignPartitions(rows, count, rowCount);
         encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
     }
 
-    /** Fills {@code partitions} for the first {@code count} of {@code rows}, and counts them in {@code buffers}. */
-    private void assignPartitions(int[] rows, int count, int rowCount) {
-        partitions = IntArrays.grow(partitions, rowCount, 0);
+    /** Counts the first {@code count} of {@code rows} in {@code buffers}, and returns their partitions if there are several. */
+    private int @Nullable [] assignPartitions(int[] rows, int count, int rowCount) {
         if (partitionCount == 1) {
             buffers.addRowCount(0, count);
-            return;
+            return null;
         }
+        int[] partitions = partitionBuffer.get();
         int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             partitions[row] = KeyGroups.getOwner(keyGroups[row], partitionCount);
             buffers.addRowCount(partitions[row], 1);
         }
+        return partitions;
     }
 
     /**

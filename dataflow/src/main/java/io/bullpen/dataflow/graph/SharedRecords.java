@@ -2,13 +2,14 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Vector;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.expression.ExpressionScope;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded rows of one batch, for queries that select the same columns from the same rows or from subsets of them.
@@ -17,17 +18,42 @@ import java.util.function.Supplier;
 final class SharedRecords {
     private static final int NOT_ENCODED = -1;
 
+    /** The bounds of records are read from their lengths, which is fast only while they are in the L1 cache. */
+    private static final int CHUNK_ROWS = 256;
+
     private final ExpressionScope scope;
     private final BoundColumns keys;
     private final BoundColumns columns;
     private final ResultSizeLimit sizeLimit;
     private final RowEncoder encoder;
     private final Supplier<Boolean> errorFree;
-    private final ByteWriter records = new ByteWriter();
-    private int[] startsByRow = {};
-    private int[] endsByRow = {};
-    private int[] missingRows = {};
+    private final Supplier<Buffers> buffers;
     private int viewCount;
+
+    private static final class Buffers {
+        final ByteWriter records = new ByteWriter();
+        final int[] startsByRow = new int[Vector.BATCH_CAPACITY];
+        final int[] endsByRow = new int[Vector.BATCH_CAPACITY];
+        final int[] missingRows = new int[CHUNK_ROWS];
+
+        /** Adjacent records take one copy. */
+        void copyRecords(int[] rows, int first, int end, int @Nullable [] partitions, ByteWriter[] targets) {
+            int next = first;
+            while (next < end) {
+                int partition = partitions == null ? 0 : partitions[next];
+                int startOffset = startsByRow[rows[next]];
+                int endOffset = startOffset;
+                for (;
+                        next < end
+                                && startsByRow[rows[next]] == endOffset
+                                && (partitions == null || partitions[next] == partition);
+                        next++) {
+                    endOffset = endsByRow[rows[next]];
+                }
+                targets[partition].writeBytes(records.getArray(), startOffset, endOffset - startOffset);
+            }
+        }
+    }
 
     /** Creates the records of the columns of {@code plan} for the rows of {@code scope}. */
     SharedRecords(PhysicalOperator.Output plan, ExpressionScope scope) {
@@ -36,6 +62,7 @@ final class SharedRecords {
         columns = new BoundColumns(plan.columns(), scope);
         sizeLimit = new ResultSizeLimit(plan, scope);
         encoder = ResultOutput.createEncoder(plan);
+        buffers = scope.getBorrower().bindBuffer(Buffers.class, Buffers::new);
         errorFree = scope.cachePerBatch(this::beginBatch);
     }
 
@@ -47,17 +74,17 @@ final class SharedRecords {
 
     private boolean beginBatch() {
         int rowCount = scope.getRowCount();
-        startsByRow = IntArrays.grow(startsByRow, rowCount, 0);
-        endsByRow = IntArrays.grow(endsByRow, rowCount, 0);
-        missingRows = IntArrays.grow(missingRows, rowCount, 0);
-        Arrays.fill(startsByRow, 0, rowCount, NOT_ENCODED);
-        records.setLength(0);
+        Arrays.fill(buffers.get().startsByRow, 0, rowCount, NOT_ENCODED);
+        buffers.get().records.setLength(0);
         return !columns.hasErrors(rowCount) && !sizeLimit.canBeExceeded();
     }
 
-    private void encodeMissingRows(int[] rows, int count) {
+    private void encodeMissingRows(int[] rows, int first, int end, Buffers shared) {
+        ByteWriter records = shared.records;
+        int[] missingRows = shared.missingRows;
+        int[] startsByRow = shared.startsByRow;
         int missingCount = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = first; i < end; i++) {
             missingRows[missingCount] = rows[i];
             missingCount += startsByRow[rows[i]] >>> 31;
         }
@@ -68,7 +95,7 @@ final class SharedRecords {
         for (int i = 0; i < missingCount; i++) {
             startsByRow[missingRows[i]] = offset;
             offset += Integer.BYTES + ByteReader.getInt(records.getArray(), offset);
-            endsByRow[missingRows[i]] = offset;
+            shared.endsByRow[missingRows[i]] = offset;
         }
     }
 
@@ -87,19 +114,13 @@ final class SharedRecords {
             return viewCount > 1 && Arrays.equals(ownColumns.readVectors(), columns.readVectors()) && errorFree.get();
         }
 
-        /** Appends row i of the query's batch to {@code targets[partitions[i]]}. Adjacent records take one copy. */
-        void appendRecords(int rowCount, int[] partitions, ByteWriter[] targets) {
+        /** Appends row i of the query's batch to {@code targets[partitions[i]]}, or to the only target. */
+        void appendRecords(int rowCount, int @Nullable [] partitions, ByteWriter[] targets) {
             int[] rows = selectedRows.get();
-            encodeMissingRows(rows, rowCount);
-            int next = 0;
-            while (next < rowCount) {
-                int partition = partitions[next];
-                int start = startsByRow[rows[next]];
-                int end = start;
-                for (; next < rowCount && startsByRow[rows[next]] == end && partitions[next] == partition; next++) {
-                    end = endsByRow[rows[next]];
-                }
-                targets[partition].writeBytes(records.getArray(), start, end - start);
+            for (int first = 0; first < rowCount; first += CHUNK_ROWS) {
+                int end = Math.min(rowCount, first + CHUNK_ROWS);
+                encodeMissingRows(rows, first, end, buffers.get());
+                buffers.get().copyRecords(rows, first, end, partitions, targets);
             }
         }
     }

@@ -60,6 +60,11 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
         return pool;
     }
 
+    /** Returns the borrower whose buffers are returned after each batch. */
+    public BufferPool.Borrower getBorrower() {
+        return borrower;
+    }
+
     public void addConsumer(BatchConsumer consumer) {
         consumers.add(consumer);
     }
