@@ -29,17 +29,26 @@ public record ReferenceEntry(ReferenceTable table, List<Change> changes) impleme
     /** Computes the version that a row with event time {@code timeNanos} joins. */
     public ReferenceRows computeRows(long timeNanos) {
         Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>();
+        for (Change change : listEffectiveChanges(timeNanos)) {
+            change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(extractKey(row)));
+            change.upsertedRows().stream().map(this::parseRow).forEach(row -> rows.put(extractKey(row), row));
+        }
+        return new ReferenceRows(Collections.unmodifiableMap(rows));
+    }
+
+    /** Returns the changes up to {@code timeNanos}, from the last reload among them. */
+    private List<Change> listEffectiveChanges(long timeNanos) {
+        List<Change> effective = new ArrayList<>();
         for (Change change : changes) {
             if (change.timeNanos() > timeNanos) {
                 break;
             }
             if (change.truncate()) {
-                rows.clear();
+                effective.clear();
             }
-            change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(extractKey(row)));
-            change.upsertedRows().stream().map(this::parseRow).forEach(row -> rows.put(extractKey(row), row));
+            effective.add(change);
         }
-        return new ReferenceRows(Collections.unmodifiableMap(rows));
+        return effective;
     }
 
     ReferenceEntry withChange(Change change) {

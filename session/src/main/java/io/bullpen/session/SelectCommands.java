@@ -10,9 +10,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.StreamTable;
-import io.bullpen.plan.table.Table;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
@@ -23,11 +21,8 @@ import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +45,8 @@ final class SelectCommands {
 
     Execution prepareSelect(SqlText sql) {
         Catalog catalog = control.getCatalog();
-        BoundedQuery query = QueryTranslator.translateSelect(sql, listRelations(catalog));
-        return new Execution(query.plan().columns(), () -> new Result.Rows(openRows(catalog, query)));
+        BoundedQuery query = QueryTranslator.translateSelect(sql, CommittedRows.listRelations(catalog));
+        return new Execution(query.columns(), () -> new Result.Rows(openRows(catalog, query)));
     }
 
     Execution prepareSubscribe(Statement.Subscribe statement) {
@@ -74,19 +69,25 @@ final class SelectCommands {
         if (source.timeColumnIndex() >= 0) {
             return openPreview(catalog, query);
         }
-        LocalSelect select = new LocalSelect(query);
-        if (source.name().equals(BoundedQuery.NO_TABLE)) {
-            return select.transformRows(ResultCursor.of(List.of(List.of())));
+        LocalSelect select = new LocalSelect(query, catalog);
+        int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
+        if (select.needsOperators()) {
+            mebibytes = QueryPreview.MAX_MEBIBYTES;
+        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
+            mebibytes = 0;
         }
-        ReferenceEntry reference = catalog.references().get(source.name());
-        if (reference != null) {
-            return select.transformRows(
-                    ResultCursor.of(TableVersion.ofNewest(reference).listRows()));
+        return budget.openCursor(mebibytes, () -> select.transformRows(openStoredRows(catalog, source.name())));
+    }
+
+    private ResultCursor<List<@Nullable Object>> openStoredRows(Catalog catalog, String name)
+            throws InterruptedException {
+        if (name.equals(BoundedQuery.NO_TABLE)) {
+            return ResultCursor.of(List.of(List.of()));
         }
-        QueryEntry entry = CatalogLookup.requireQuery(catalog, source.name());
-        return budget.openCursor(
-                query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES,
-                () -> select.transformRows(CommittedRows.openSnapshot(log, control, entry)));
+        ReferenceEntry reference = catalog.references().get(name);
+        return reference != null
+                ? ResultCursor.of(TableVersion.ofNewest(reference).listRows())
+                : CommittedRows.openSnapshot(log, control, CatalogLookup.requireQuery(catalog, name));
     }
 
     private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
@@ -100,17 +101,5 @@ final class SelectCommands {
         return budget.openCursor(
                 QueryPreview.MAX_MEBIBYTES,
                 () -> new OrderedRows(query, new QueryPreview(log, catalog, query.plan(), notices)));
-    }
-
-    /** Returns the tables, and the results of each query whose name no table has. */
-    private static Collection<Table> listRelations(Catalog catalog) {
-        Map<String, Table> relations = new TreeMap<>();
-        for (QueryEntry entry : CatalogLookup.listCurrentQueries(catalog)) {
-            StandingQuery query = entry.query();
-            relations.put(
-                    query.name(), BoundedQuery.describeStoredRows(query.name(), CommittedRows.listColumns(query)));
-        }
-        CatalogLookup.listTables(catalog).forEach(table -> relations.put(table.name(), table));
-        return relations.values();
     }
 }

@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadStatementsTest extends SessionFixture {
     private static final String COUNTS =
@@ -33,6 +35,57 @@ class ReadStatementsTest extends SessionFixture {
         assertThat(queryRows("SELECT n FROM q OFFSET 2990 ROWS FETCH FIRST '20' ROWS ONLY"))
                 .hasSize(10);
         assertThat(queryRows("SELECT n FROM q LIMIT 0")).isEmpty();
+    }
+
+    @Test
+    void aggregatesStoredRows() throws InterruptedException {
+        assertThat(queryRows("SELECT COUNT(*), COALESCE(MAX(n), -1) FROM q")).containsExactly("0|-1");
+        assertThat(queryRows("SELECT COUNT(*) FROM q GROUP BY symbol")).isEmpty();
+        appendResults(0, 3000);
+
+        assertThat(queryRows("SELECT COUNT(*), SUM(n), COUNT(DISTINCT n % 7) FROM q"))
+                .containsExactly("3000|4498500|7");
+        assertThat(queryRows("SELECT n % 3, MAX(n) FROM q GROUP BY 1 HAVING MIN(n) > 0 ORDER BY SUM(n) DESC"))
+                .containsExactly("2|2999", "1|2998");
+        assertThat(queryRows("SELECT DISTINCT n / 1000 FROM q ORDER BY n / 1000"))
+                .containsExactly("0", "1", "2");
+        assertThat(queryRows("SELECT MAX(c) FROM (SELECT COUNT(*) AS c FROM q GROUP BY n % 7)"))
+                .containsExactly("429");
+        assertFails("SELECT n, COUNT(*) FROM q", SqlState.GROUPING_ERROR, "\"n\" is not grouped");
+        assertThatThrownBy(() -> queryRows("SELECT SUM(1 / n) FROM q")).hasMessageContaining("division by zero");
+    }
+
+    @Test
+    void explainsThatAStandingQueryCannotReadResults() {
+        assertFails("CREATE QUERY r AS SELECT n FROM q", SqlState.FEATURE_NOT_SUPPORTED, "WITH clause");
+        assertFails("CREATE QUERY r AS SELECT n FROM absent", SqlState.UNDEFINED_TABLE, "absent");
+    }
+
+    @Test
+    void joinsStoredRows() throws InterruptedException {
+        appendResults(0, 3000);
+        execute(
+                "CREATE TABLE labels (id BIGINT PRIMARY KEY, label VARCHAR); INSERT INTO labels VALUES (7, 'a'), (2500, 'b')");
+
+        assertThat(queryRows("SELECT label FROM q JOIN labels ON n = id ORDER BY q.n DESC"))
+                .containsExactly("b", "a");
+        assertThat(queryRows("SELECT COUNT(*), COUNT(label) FROM q LEFT JOIN labels ON n = id"))
+                .containsExactly("3000|2");
+        assertFails("SELECT DISTINCT label FROM labels ORDER BY id", SqlState.UNDEFINED_COLUMN, "\"id\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '~', textBlock = """
+            LEFT('héllo', 2), LEFT('ab', 5), RIGHT('héllo', 4), RIGHT('ab', 5); hé|ab|éllo|ab
+            LPAD('7', 4, 'ab'), RPAD('7', 4, 'ab'), LPAD('hello', 2, '0'), RPAD('hello', 2, '0'); aba7|7aba|he|he
+            SPLIT_PART('BRK.B', '.', 1), SPLIT_PART('BRK.B', '.', 3), SPLIT_PART('a--b--c', '--', 3); BRK||c
+            CONCAT_WS('--', NULL, 'a', NULL, 1), STARTS_WITH('abc', 'ab'), STRPOS('abc', 'c'); a--1|t|3
+            TRUNC(-2.75), TRUNCATE(2.759, 2), TRUNC(-1299, -2), TRUNC(-2.5E0), LOG2(8), ROUND(PI(), 2); -2|2.75|-1200|-2.0|3.0|3.14
+            EXTRACT(DOW FROM DATE '2027-01-10'), DAYOFWEEK(DATE '2027-01-09'); 0|7
+            DATE_FORMAT(TIMESTAMP '2027-01-08 09:30:05.25', 'dd/MM/yyyy HH:mm:ss.SSS'); 08/01/2027 09:30:05.250
+            """)
+    void evaluatesDerivedFunctions(String expressions, String expectedRow) throws InterruptedException {
+        assertThat(queryRows("SELECT " + expressions)).containsExactly(expectedRow);
     }
 
     @Test

@@ -42,7 +42,7 @@ class ReferenceStatementsTest extends SessionFixture {
             symbol,sector,lot/,x,1              | line 2: column "symbol" is NOT NULL
             symbol,sector,lot/A,x,1,2           | line 2: expected 3 fields but found 4
             symbol,sector,lot/A,"x,1/B,y,2      | line 2: a quote
-            symbol;sector;lot/A;x;1             | (FORMAT csv, DELIMITER ';')
+            ticker;sector;lot/A;x;1             | (FORMAT csv, DELIMITER ';')
             Title,,/symbol,sector,lot/A,x,1     | line 2: the line holds the column names
             sector,ticker,lot/x,A,1             | line 1: header [sector, ticker, lot] differs
             """)
@@ -63,6 +63,15 @@ class ReferenceStatementsTest extends SessionFixture {
                 "COPY symbols FROM STDIN WITH (FORMAT %s, REPLACE)".formatted(format),
                 String.join("", output.lines().readBatch()));
         assertThat(queryRows(SELECT_ALL)).hasSize(4).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void takesTheDelimiterFromAHeaderWithTheColumnNames() throws Exception {
+        copyData("COPY symbols FROM STDIN WITH (FORMAT csv, HEADER)", "\"Lot\";Symbol;Sector\r\n1;A;x, y\r\n");
+        copyData("COPY symbols FROM STDIN WITH (FORMAT csv, HEADER)", "symbol\tsector\tlot\nB\t\t2\n");
+
+        assertThat(queryRows("SELECT symbol, COALESCE(sector, '?'), lot FROM symbols"))
+                .containsExactly("A|x, y|1", "B|?|2");
     }
 
     @Test

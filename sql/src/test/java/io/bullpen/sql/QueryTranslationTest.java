@@ -155,6 +155,7 @@ class QueryTranslationTest {
         assertThat(query)
                 .isEqualTo(new BoundedQuery(
                         query.plan(),
+                        query.plan().columns(),
                         List.of(new SortKey(SYMBOL, false, true), new SortKey(SYMBOL, true, true)),
                         2,
                         5L));

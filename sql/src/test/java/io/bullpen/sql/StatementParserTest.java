@@ -137,7 +137,7 @@ class StatementParserTest {
             DROP TABLE a ^b | 42601 | the end of the statement
             CREATE TABLE ^x (a INT) | 42P16 | PRIMARY KEY
             CREATE TABLE x (a INT, ^A INT) | 42701 | repeated
-            CREATE TABLE x (a ^FLOAT) | 0A000 | DOUBLE
+            CREATE TABLE x (a ^REAL) | 0A000 | DOUBLE
             CREATE TABLE x (a DECIMAL(^39, 2)) | 22023 | from 1 to 38
             CREATE TABLE x (a INT, WATERMARK FOR ^a AS a) | 42804 | TIMESTAMP
             CREATE TABLE x (t TIMESTAMP, WATERMARK FOR t AS t - INTERVAL ^'1' MONTH) | 22007 | WEEK

@@ -3,14 +3,18 @@ package io.bullpen.session.change;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.lookup.PlanningContexts;
+import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,8 +50,7 @@ final class QueryCreation {
             Statement.CreateQuery statement,
             StreamSampler sampler,
             Function<QueryDraft, CompletableFuture<Void>> topicCreation) {
-        LogicalPlan plan =
-                QueryTranslator.translateQuery(statement.query(), CatalogLookup.listTables(context.catalog()));
+        LogicalPlan plan = translateQuery(statement.query(), context.catalog());
         return sampler.ensureSample(context.catalog(), plan.findStream().name())
                 .thenComposeAsync(
                         _ -> {
@@ -60,6 +63,18 @@ final class QueryCreation {
                             return topic.thenApplyAsync(_ -> draft, context.executor());
                         },
                         context.executor());
+    }
+
+    private static LogicalPlan translateQuery(SqlText query, Catalog catalog) {
+        try {
+            return QueryTranslator.translateQuery(query, CatalogLookup.listTables(catalog));
+        } catch (QueryException error) {
+            if (error.getState() == SqlState.UNDEFINED_TABLE) {
+                // If the name is that of a query, this fails with the reason why its results cannot be read.
+                var _ = QueryTranslator.translateQuery(query, CommittedRows.listRelations(catalog));
+            }
+            throw error;
+        }
     }
 
     private static CompletableFuture<Catalog> startFirstVersion(

@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.ByteSlice;
@@ -12,10 +13,16 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.Table;
 import io.bullpen.session.ResultCursor;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +83,17 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         }
         return Stream.concat(resultColumns.stream(), Stream.of(new Column(name, SqlType.VARCHAR, false)))
                 .toList();
+    }
+
+    /** Returns the tables, and the results of each query whose name no table has. */
+    public static Collection<Table> listRelations(Catalog catalog) {
+        Map<String, Table> relations = new TreeMap<>();
+        for (QueryEntry entry : CatalogLookup.listCurrentQueries(catalog)) {
+            StandingQuery query = entry.query();
+            relations.put(query.name(), BoundedQuery.describeStoredRows(query.name(), listColumns(query)));
+        }
+        CatalogLookup.listTables(catalog).forEach(table -> relations.put(table.name(), table));
+        return relations.values();
     }
 
     @Override

@@ -1,22 +1,31 @@
 package io.bullpen.session.read;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.planner.Planner;
 import io.bullpen.runtime.Step;
+import io.bullpen.session.lookup.CatalogLookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** One query, planned as for a cluster and run as a single task on the calling thread. */
 public final class LocalDataflow {
     static final DataFormat OUTPUT_FORMAT = DataFormat.AVRO;
 
     private final TaskGraph graph;
+
+    /** Creates a dataflow that joins the newest version of each reference table. */
+    LocalDataflow(LogicalPlan plan, long startNanos, Catalog catalog) {
+        this(plan, startNanos, computeReferenceRows(catalog, plan));
+    }
 
     public LocalDataflow(LogicalPlan plan, long startNanos, Map<String, ReferenceRows> referenceRows) {
         StandingQuery query = new StandingQuery(
@@ -37,5 +46,17 @@ public final class LocalDataflow {
 
     long getRetainedBytes() {
         return graph.getRetainedBytes();
+    }
+
+    private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan) {
+        Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
+        for (LogicalNode node : plan.listNodes()) {
+            if (node instanceof LogicalNode.LookupJoin join) {
+                rowsByTable.computeIfAbsent(
+                        join.table().name(),
+                        name -> CatalogLookup.requireReference(catalog, name).computeRows(Long.MAX_VALUE));
+            }
+        }
+        return rowsByTable;
     }
 }

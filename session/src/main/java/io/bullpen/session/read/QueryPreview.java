@@ -1,28 +1,16 @@
 package io.bullpen.session.read;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.data.ByteReader;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.environment.log.LogService;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
-import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import io.bullpen.session.ResultCursor;
-import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ValueText;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +25,8 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     private final PreviewSource source;
     private final LocalDataflow dataflow;
     private final PreviewSteps steps;
-    private final ResultDecoder decoder;
     private final Consumer<String> notices;
-    private final Queue<ByteReader> output = new ArrayDeque<>();
+    private final LocalOutput output;
     private boolean errorReported;
 
     /** Locates the recent records, and sends a notice that describes them. */
@@ -54,8 +41,8 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         notices.accept(describeRange(table, range));
         this.notices = notices;
         steps = new PreviewSteps(plan, startNanos);
-        dataflow = new LocalDataflow(plan, startNanos, computeReferenceRows(catalog, plan));
-        decoder = new ResultDecoder(plan.columns(), LocalDataflow.OUTPUT_FORMAT);
+        dataflow = new LocalDataflow(plan, startNanos, catalog);
+        output = new LocalOutput(plan.columns(), this::reportError);
         source = new PreviewSource(topic, table, range.getOffsets(), startNanos);
     }
 
@@ -65,7 +52,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
             Optional<Step> step = steps.takeStep(source.getRows().getMinTimeNanos(), source.computeWatermark());
             if (step.isPresent()) {
                 source.getRows().beginStep(step.get());
-                dataflow.runStep(step.get(), source.getRows()).forEach(this::addOutput);
+                dataflow.runStep(step.get(), source.getRows()).forEach(output::addChunk);
             } else if (source.isFinished()) {
                 break;
             } else {
@@ -73,14 +60,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
             }
             checkLimits();
         }
-        List<List<@Nullable Object>> rows = new ArrayList<>();
-        while (!output.isEmpty() && rows.size() < BATCH_SIZE) {
-            rows.add(decoder.decodeRow(readValue(output.element())));
-            if (output.element().getRemaining() == 0) {
-                output.remove();
-            }
-        }
-        return rows;
+        return output.takeBatch();
     }
 
     @Override
@@ -88,14 +68,10 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         source.close();
     }
 
-    private void addOutput(TaskGraph.OutputChunk chunk) {
-        ByteReader records = new ByteReader(chunk.records());
-        if (chunk.output() != StandingQuery.ERROR_OUTPUT) {
-            output.add(records);
-        } else if (!errorReported) {
+    private void reportError(String errorRecord) {
+        if (!errorReported) {
             errorReported = true;
-            notices.accept("evaluation errors remove rows from the result; the first is "
-                    + readValue(records).decodeUtf8());
+            notices.accept("evaluation errors remove rows from the result; the first is " + errorRecord);
         }
     }
 
@@ -109,25 +85,6 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
                     "the preview needs more than %d MiB; add a filter, shorten its frames, or use CREATE QUERY"
                             .formatted(MAX_MEBIBYTES));
         }
-    }
-
-    /** Reads one record in the layout of {@link io.bullpen.data.EncodedRecords}. */
-    private static ByteSlice readValue(ByteReader records) {
-        ByteReader body = new ByteReader(records.readBytes(records.readInt()));
-        body.readBytes(Math.max(0, body.readVarintAsInt()));
-        return body.readSlice();
-    }
-
-    private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan) {
-        Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
-        for (LogicalNode node : plan.listNodes()) {
-            if (node instanceof LogicalNode.LookupJoin join) {
-                rowsByTable.computeIfAbsent(
-                        join.table().name(),
-                        name -> CatalogLookup.requireReference(catalog, name).computeRows(Long.MAX_VALUE));
-            }
-        }
-        return rowsByTable;
     }
 
     private static String describeRange(StreamTable table, PreviewRange range) {

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,20 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
         }
         notices.accept(mismatch + ", so fields are matched by position");
         return layout;
+    }
+
+    /** Returns the delimiter at which {@code headerLine} splits into the names of all {@code columns}, if there is one. */
+    static Optional<String> findDelimiter(List<Column> columns, String headerLine) {
+        List<String> names =
+                columns.stream().map(column -> normalizeName(column.name())).toList();
+        return COMMON_DELIMITERS.stream()
+                .filter(headerLine::contains)
+                .filter(delimiter -> Pattern.compile(delimiter, Pattern.LITERAL)
+                        .splitAsStream(headerLine.replace("\"", ""))
+                        .map(CopyLayout::normalizeName)
+                        .toList()
+                        .containsAll(names))
+                .findFirst();
     }
 
     /** Returns the boxed value of each column. */

@@ -3,6 +3,7 @@ package io.bullpen.session.rows;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.sql.CopyOptions;
 import io.bullpen.sql.Statement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ public final class CopyReader {
         String text =
                 statement.options().csv() ? decodeText(data) : decodeText(data).replace("\\\\", BACKSLASH_SUBSTITUTE);
         long lineNumber = 1;
-        try (CSVParser parser = CSVParser.parse(text, new CopyFormat(statement.options()).getCsvFormat())) {
+        try (CSVParser parser = CSVParser.parse(text, chooseFormat(text))) {
             for (CSVRecord record : parser) {
                 addRecord(record.stream()
                         .map(field -> field == null ? null : field.replace(BACKSLASH_SUBSTITUTE, "\\"))
@@ -69,6 +71,17 @@ public final class CopyReader {
                     SqlState.BAD_COPY_FILE_FORMAT, lineNumber, "the data has no rows; use TRUNCATE to empty the table");
         }
         return result;
+    }
+
+    /** Spreadsheets of many regions save CSV with semicolons. A header with the column names leaves no doubt about that. */
+    private CSVFormat chooseFormat(String text) {
+        CopyOptions options = statement.options();
+        CSVFormat.Builder format = new CopyFormat(options).getCsvFormat().builder();
+        if (options.csv() && options.header() && options.delimiter() == ',') {
+            CopyLayout.findDelimiter(columns, text.lines().findFirst().orElse(""))
+                    .ifPresent(format::setDelimiter);
+        }
+        return format.get();
     }
 
     private void addRecord(List<@Nullable String> fields) {

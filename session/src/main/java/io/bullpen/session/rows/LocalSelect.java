@@ -1,26 +1,35 @@
 package io.bullpen.session.rows;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.session.ResultCursor;
+import io.bullpen.session.read.OperatorRows;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.BoundedQuery;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code SELECT} over stored rows, which the coordinator filters, projects and orders itself. */
+/** A {@code SELECT} over stored rows, which the coordinator runs itself. An evaluation error fails the statement. */
 public final class LocalSelect {
     private final BoundedQuery query;
-    private final Function<ResultTable, ResultTable> transformation;
+    private final Catalog catalog;
 
-    public LocalSelect(BoundedQuery query) {
+    /** The output of one node. */
+    private record Rows(List<Column> columns, ResultCursor<List<@Nullable Object>> cursor) {}
+
+    public LocalSelect(BoundedQuery query, Catalog catalog) {
         this.query = query;
-        this.transformation = bindNode(query.plan().root());
+        this.catalog = catalog;
+    }
+
+    /** Returns true if the query joins or aggregates, which takes as much memory as a preview. */
+    public boolean needsOperators() {
+        return query.plan().listNodes().stream()
+                .anyMatch(
+                        node -> node instanceof LogicalNode.LookupJoin || node instanceof LogicalNode.WindowAggregate);
     }
 
     /** Returns the rows that satisfy {@code predicate}. They may have further values after those of {@code columns}. */
@@ -32,34 +41,36 @@ public final class LocalSelect {
 
     /** Returns the result for the {@code rows} of the scanned table. */
     public ResultCursor<List<@Nullable Object>> transformRows(ResultCursor<List<@Nullable Object>> rows) {
-        List<Column> columns = query.plan().findStream().columns();
-        return new OrderedRows(
-                query,
-                rows.mapBatches(batch ->
-                        transformation.apply(new ResultTable(columns, batch)).rows()));
+        Rows output = new Rows(query.plan().findStream().columns(), rows);
+        for (LogicalNode node : query.plan().listNodes()) {
+            output = applyNode(node, output);
+        }
+        return new OrderedRows(query, output.cursor());
     }
 
-    private static Function<ResultTable, ResultTable> bindNode(LogicalNode node) {
+    private Rows applyNode(LogicalNode node, Rows input) {
         return switch (node) {
-            case LogicalNode.Scan _ -> Function.identity();
+            case LogicalNode.Scan _ -> input;
             case LogicalNode.Filter filter ->
-                bindNode(filter.input()).andThen(input -> RowEvaluator.filterRows(input, filter.predicate()));
-            case LogicalNode.Project project ->
-                bindNode(project.input()).andThen(input -> projectRows(input, project.columns()));
-            default ->
-                throw new QueryException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "joins, windows and aggregates need a stream; name one first in FROM");
+                new Rows(input.columns(), filterRows(input.cursor(), input.columns(), filter.predicate()));
+            case LogicalNode.Project project -> projectRows(input, project.columns());
+            default -> {
+                OperatorRows output = new OperatorRows(node, input.columns(), input.cursor(), catalog);
+                yield new Rows(output.getColumns(), output);
+            }
         };
     }
 
-    private static ResultTable projectRows(ResultTable input, List<NamedExpression> columns) {
-        return new ResultTable(
+    private static Rows projectRows(Rows input, List<NamedExpression> columns) {
+        List<Expression> expressions =
+                columns.stream().map(NamedExpression::expression).toList();
+        return new Rows(
                 columns.stream()
                         .map(column ->
                                 new Column(column.name(), column.expression().type(), true))
                         .toList(),
-                RowEvaluator.evaluateRows(
-                        input, columns.stream().map(NamedExpression::expression).toList()));
+                input.cursor()
+                        .mapBatches(batch ->
+                                RowEvaluator.evaluateRows(new ResultTable(input.columns(), batch), expressions)));
     }
 }

@@ -42,7 +42,9 @@ public final class OrderedRows implements ResultCursor<List<@Nullable Object>> {
             int end = Math.clamp(endIndex - nextIndex, 0, batch.size());
             nextIndex += batch.size();
             if (batch.isEmpty() || first < end) {
-                return batch.subList(first, end);
+                return batch.subList(first, end).stream()
+                        .map(row -> row.subList(0, query.columns().size()))
+                        .toList();
             }
         }
         return List.of();

@@ -1,6 +1,5 @@
 package io.bullpen.session.rows;
 
-import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
@@ -38,13 +37,9 @@ final class RowEvaluator {
                     .subList(
                             start,
                             Math.min(start + Vector.BATCH_CAPACITY, input.rows().size()));
-            for (Column column : input.columns()) {
-                int index = input.columns().indexOf(column);
-                vectorsByName.put(
-                        column.name(),
-                        Vector.of(
-                                column.type(),
-                                batch.stream().map(row -> row.get(index)).toList()));
+            List<Vector> vectors = new ResultTable(input.columns(), batch).toVectors();
+            for (int index = 0; index < vectors.size(); index++) {
+                vectorsByName.put(input.columns().get(index).name(), vectors.get(index));
             }
             scope.acceptBatch(batch.size());
         }

@@ -7,6 +7,7 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.ScalarFunction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -15,6 +16,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelectKeyword;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,23 @@ record AggregateSyntax(
     static boolean isAggregate(SqlCall call) {
         String name = SqlNodes.getFunctionName(call);
         return MODIFIERS.contains(call.getKind()) || OVER_ONLY_NAMES.contains(name) || findFunction(name) != null;
+    }
+
+    /** Returns true if {@code nodes} call an aggregate at any depth. It does not recurse, because a chain may be long. */
+    static boolean containsAggregate(List<SqlNode> nodes) {
+        List<@Nullable SqlNode> pending = new ArrayList<>(nodes);
+        while (!pending.isEmpty()) {
+            switch (pending.removeLast()) {
+                case SqlCall call
+                when isAggregate(call) -> {
+                    return true;
+                }
+                case SqlCall call -> pending.addAll(call.getOperandList());
+                case SqlNodeList list -> pending.addAll(list);
+                case null, default -> {}
+            }
+        }
+        return false;
     }
 
     static AggregateSyntax of(SqlCall modifiedCall) {

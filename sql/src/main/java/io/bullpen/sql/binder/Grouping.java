@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -11,6 +12,7 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,34 +36,46 @@ final class Grouping {
     /** The named call for each distinct unnamed one. */
     private final Map<AggregateCall, AggregateCall> calls = new LinkedHashMap<>();
 
-    /** Groups {@code input} by {@code terms}, which must include the window. */
+    /** Groups {@code input} by {@code terms}, which must include the window unless the rows are stored. */
     Grouping(BindingContext context, Relation input, SqlNode clause, List<Expression> terms) {
-        WindowColumns ungrouped = input.window();
-        if (ungrouped == null || terms.stream().noneMatch(ungrouped::identifiesWindow)) {
-            throw createUnwindowedError(context, clause);
-        }
         this.context = context;
         this.input = input;
         inputBinder = new ExpressionBinder(context, input.scope());
         inputColumns = input.scope().collectColumns();
-        SqlType boundType = ungrouped.end().type();
-        window = new WindowColumns(
-                ungrouped.window(),
-                context.createColumn("window_start", boundType, false),
-                context.createColumn("window_end", boundType, false),
-                true);
+        window = input.isStored()
+                ? createWindowColumns(BoundedQuery.WINDOW_OF_STORED_ROWS, SqlType.ofTimestamp(0))
+                : bindWindow(clause, terms);
+        WindowColumns ungrouped = input.window();
+        terms.stream()
+                .filter(term -> ungrouped == null || !ungrouped.isWindowColumn(term))
+                .distinct()
+                .forEach(term -> addKey(context.requireComputable(clause, term)));
+    }
+
+    private WindowColumns bindWindow(SqlNode clause, List<Expression> terms) {
+        WindowColumns ungrouped = input.window();
+        if (ungrouped == null || terms.stream().noneMatch(ungrouped::identifiesWindow)) {
+            throw createUnwindowedError(context, clause);
+        }
         // The results of a tumbling window lie in that same window and no other, so they can be grouped by it again.
-        if (ungrouped.grouped() && window.window().kind() != Window.Kind.TUMBLE) {
+        if (ungrouped.grouped() && ungrouped.window().kind() != Window.Kind.TUMBLE) {
             throw context.createUnsupportedError(
                     clause,
                     "results of overlapping windows cannot be grouped again; apply TUMBLE to their window_time");
         }
-        resultsByKey.put(ungrouped.start(), window.start());
-        resultsByKey.put(ungrouped.end(), window.end());
-        terms.stream()
-                .filter(term -> !ungrouped.isWindowColumn(term))
-                .distinct()
-                .forEach(term -> addKey(context.requireComputable(clause, term)));
+        WindowColumns grouped =
+                createWindowColumns(ungrouped.window(), ungrouped.end().type());
+        resultsByKey.put(ungrouped.start(), grouped.start());
+        resultsByKey.put(ungrouped.end(), grouped.end());
+        return grouped;
+    }
+
+    private WindowColumns createWindowColumns(Window definition, SqlType boundType) {
+        return new WindowColumns(
+                definition,
+                context.createColumn("window_start", boundType, false),
+                context.createColumn("window_end", boundType, false),
+                true);
     }
 
     static QueryException createUnwindowedError(BindingContext context, SqlNode node) {
@@ -88,7 +102,16 @@ final class Grouping {
         }
         return syntax.bindAggregate(
                 node -> context.requireComputable(node, inputBinder.bindExpression(node)),
-                unnamed -> calls.computeIfAbsent(unnamed, context::nameCall).toReference());
+                unnamed -> calls.computeIfAbsent(unnamed, this::nameCall).toReference());
+    }
+
+    private AggregateCall nameCall(AggregateCall unnamed) {
+        AggregateCall call = context.nameCall(unnamed);
+        if (input.isStored() && keys.isEmpty()) {
+            // Unlike a window, this group has a result even without rows.
+            context.declareColumn(new Column(call.name(), call.type(), true));
+        }
+        return call;
     }
 
     /** Rewrites {@code expression}, which was bound from {@code node}, over the results of the aggregation. */
@@ -118,6 +141,9 @@ final class Grouping {
                 window.start(),
                 window.end(),
                 List.copyOf(calls.values()));
+        if (input.isStored()) {
+            return new Relation(node, Scope.EMPTY, null, null);
+        }
         Expression time = window.buildTime();
         return new Relation(node, new Scope(List.of(new Scope.Field("", "window_time", time))), time, window);
     }

@@ -4,7 +4,6 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Table;
@@ -15,12 +14,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.util.Litmus;
 
 /** Parses and binds one query or expression. */
 public final class QueryBinder {
@@ -37,7 +32,9 @@ public final class QueryBinder {
         Relation relation = bindRelation(query, tables);
         if (relation.eventTime() == null) {
             throw context.createUnsupportedError(
-                    query, "a standing query must read a stream; name a table with a WATERMARK first in FROM");
+                    query,
+                    "a standing query must read a stream; name a table with a WATERMARK first in FROM, and to build on"
+                            + " another query, repeat its SQL in a WITH clause");
         }
         return buildPlan(relation);
     }
@@ -45,19 +42,18 @@ public final class QueryBinder {
     public BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
         SqlNode query = syntax.parseQuery();
         if (!(query instanceof SqlOrderBy ordered)) {
-            return new BoundedQuery(buildPlan(bindRelation(query, tables)), List.of(), 0, null);
+            LogicalPlan plan = buildPlan(bindRelation(query, tables));
+            return new BoundedQuery(plan, plan.columns(), List.of(), 0, null);
         }
-        Relation relation = bindRelation(ordered.query, tables);
-        LogicalPlan plan = buildPlan(relation);
-        ExpressionBinder binder = new ExpressionBinder(context, Scope.declareColumns(context, "", plan.columns()));
-        List<SortKey> order = ordered.orderList.stream()
-                .map(term -> SqlNodes.bindSortKey(term, node -> bindSortTerm(node, ordered.query, plan, binder)))
-                .toList();
+        LogicalPlan visible = buildPlan(bindRelation(ordered.query, tables));
+        OrderByBinder orderBinder = new OrderByBinder(context, ordered, visible);
+        LogicalPlan plan = orderBinder.selectMissingTerms() ? buildPlan(bindRelation(ordered.query, tables)) : visible;
         return new BoundedQuery(
                 plan,
-                order,
-                ordered.offset == null ? 0 : bindRowCount(ordered.offset, binder),
-                ordered.fetch == null ? null : bindRowCount(ordered.fetch, binder));
+                visible.columns(),
+                orderBinder.bindSortKeys(plan),
+                ordered.offset == null ? 0 : bindRowCount(ordered.offset),
+                ordered.fetch == null ? null : bindRowCount(ordered.fetch));
     }
 
     public Expression bindExpression(String table, List<Column> columns, SqlType type) {
@@ -89,26 +85,8 @@ public final class QueryBinder {
                 new LogicalNode.Project(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
     }
 
-    /** Binds a 1-based column index, a repetition of a select item, or an expression over the result columns. */
-    private static Expression bindSortTerm(SqlNode term, SqlNode query, LogicalPlan plan, ExpressionBinder binder) {
-        List<NamedExpression> columns = plan.root().columns();
-        if (term instanceof SqlNumericLiteral) {
-            long ordinal = binder.bindExpression(
-                    term, value -> Literals.requireInteger(value, "the ORDER BY index", 1, columns.size()));
-            return columns.get((int) ordinal - 1).toReference();
-        }
-        if (query instanceof SqlSelect select && select.getSelectList().size() == columns.size()) {
-            for (int index = 0; index < columns.size(); index++) {
-                if (term.equalsDeep(SqlNodes.unwrapCall(select.getSelectList().get(index), SqlKind.AS), Litmus.IGNORE)
-                        && columns.stream().noneMatch(column -> column.name().equals(term.toString()))) {
-                    return columns.get(index).toReference();
-                }
-            }
-        }
-        return binder.bindExpression(term, Coercions::requireStorable);
-    }
-
-    private static long bindRowCount(SqlNode node, ExpressionBinder binder) {
-        return binder.bindExpression(node, value -> Literals.requireInteger(value, "the row count", 0, Long.MAX_VALUE));
+    private long bindRowCount(SqlNode node) {
+        return new ExpressionBinder(context, Scope.EMPTY)
+                .bindExpression(node, value -> Literals.requireInteger(value, "the row count", 0, Long.MAX_VALUE));
     }
 }

@@ -16,6 +16,10 @@ record Relation(
         Scope scope,
         @Nullable Expression eventTime,
         @Nullable WindowColumns window) {
+    boolean isStored() {
+        return eventTime == null;
+    }
+
     Relation withNode(LogicalNode newNode) {
         return new Relation(newNode, scope, eventTime, window);
     }

@@ -17,7 +17,7 @@ import java.util.Locale;
 final class ScalarFunctions {
     private static final int MAX_ARGUMENT_COUNT = 1_000;
     private static final List<String> EXTRACT_UNITS =
-            List.of("YEAR", "QUARTER", "MONTH", "DAY", "DOY", "ISODOW", "HOUR", "MINUTE", "SECOND", "EPOCH");
+            List.of("YEAR", "QUARTER", "MONTH", "DAY", "DOY", "DOW", "ISODOW", "HOUR", "MINUTE", "SECOND", "EPOCH");
     private static final List<String> TRUNCATE_UNITS =
             List.of("YEAR", "QUARTER", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND", "MILLISECOND");
 
@@ -91,7 +91,7 @@ final class ScalarFunctions {
             case "DATE_TRUNC" -> buildDateTruncation(arguments.requireCount(2));
             case "TIMESTAMPADD" -> buildTimestampAddition(arguments.requireCount(3));
             case "TIMESTAMPDIFF" -> buildTimestampDifference(arguments.requireCount(3));
-            default -> throw createUndefinedError(name);
+            default -> DerivedFunctions.buildCall(arguments).orElseThrow(() -> createUndefinedError(name));
         };
     }
 
@@ -99,6 +99,8 @@ final class ScalarFunctions {
         String correction = switch (name) {
             case "NOW", "PROCTIME", "RAND", "RANDOM", "UUID" ->
                 "results depend only on stored input, so use the event-time column or another column";
+            case "^" -> "use POWER(x, y)";
+            case "TO_CHAR" -> "use DATE_FORMAT(t, 'yyyy-MM-dd HH:mm:ss') or CAST";
             case "LEAD" -> "a frame cannot hold later rows, so use LAG";
             case "RANK", "DENSE_RANK" -> "use ROW_NUMBER";
             case "TUMBLE", "TUMBLE_START", "TUMBLE_END", "HOP", "HOP_START", "HOP_END" ->
@@ -188,6 +190,10 @@ final class ScalarFunctions {
     }
 
     private static Expression buildExtract(String unit, Expression timestamp) {
+        if (unit.equals("DOW")) {
+            return Arithmetic.buildBinary(
+                    ScalarFunction.MOD, "%", buildExtract("ISODOW", timestamp), Literals.ofInt(7));
+        }
         return createCall(ScalarFunction.EXTRACT, SqlType.BIGINT, Literals.ofString(unit), timestamp);
     }
 

@@ -25,7 +25,7 @@ final class SelectBinder {
     private final @Nullable Grouping grouping;
 
     SelectBinder(BindingContext context, SqlSelect select, Relation from) {
-        if (select.isDistinct()) {
+        if (select.isDistinct() && !from.isStored()) {
             throw context.createUnsupportedError(
                     select, "SELECT DISTINCT would need unbounded state; use GROUP BY within a window");
         }
@@ -36,6 +36,9 @@ final class SelectBinder {
         input = from.withFilter(
                 where == null ? null : context.requireComputable(where, inputBinder.bindCondition(where)));
         SqlNodeList groupBy = select.getGroup();
+        if (groupBy == null && input.isStored() && AggregateSyntax.containsAggregate(select.getSelectList())) {
+            groupBy = SqlNodeList.EMPTY;
+        }
         grouping = groupBy == null
                 ? null
                 : new Grouping(
@@ -77,10 +80,26 @@ final class SelectBinder {
         Scope result = bindSelectList(resultBinder);
         Expression having = bindFilter(select.getHaving(), groupBinder);
         Expression qualify = bindFilter(select.getQualify(), resultBinder);
-        return overBinder
+        Relation rows = overBinder
                 .appendNodes(buildGroupedRelation().withFilter(having))
                 .withFilter(qualify)
                 .withScope(result);
+        return select.isDistinct() ? removeDuplicates(rows) : rows;
+    }
+
+    private Relation removeDuplicates(Relation rows) {
+        List<Scope.Field> fields = rows.scope().fields();
+        Grouping byAllColumns = new Grouping(
+                context,
+                rows,
+                select,
+                fields.stream().map(Scope.Field::expression).toList());
+        return byAllColumns
+                .buildRelation()
+                .withScope(new Scope(fields.stream()
+                        .map(field -> new Scope.Field(
+                                "", field.name(), byAllColumns.rewriteExpression(select, field.expression())))
+                        .toList()));
     }
 
     private Relation buildGroupedRelation() {

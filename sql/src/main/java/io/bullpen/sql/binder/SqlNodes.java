@@ -40,12 +40,17 @@ final class SqlNodes {
         return operands;
     }
 
+    /** Returns the expression of an ORDER BY term. */
+    static SqlNode unwrapSortTerm(SqlNode term) {
+        return unwrapCall(unwrapCall(term, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST), SqlKind.DESCENDING);
+    }
+
     /** Binds an ORDER BY term. As in Flink SQL, NULL is the lowest value by default. */
     static SortKey bindSortKey(SqlNode term, Function<SqlNode, Expression> binder) {
         SqlNode directed = unwrapCall(term, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST);
         boolean descending = directed.getKind() == SqlKind.DESCENDING;
         boolean nullsFirst =
                 term.getKind() == SqlKind.NULLS_FIRST || (term.getKind() != SqlKind.NULLS_LAST && !descending);
-        return new SortKey(binder.apply(unwrapCall(directed, SqlKind.DESCENDING)), descending, nullsFirst);
+        return new SortKey(binder.apply(unwrapSortTerm(term)), descending, nullsFirst);
     }
 }

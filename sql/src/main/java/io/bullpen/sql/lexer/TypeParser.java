@@ -16,7 +16,7 @@ public final class TypeParser {
             case "boolean", "bool" -> SqlType.BOOLEAN;
             case "int", "integer", "int2", "int4" -> SqlType.INT;
             case "bigint", "int8" -> SqlType.BIGINT;
-            case "double", "float8" -> {
+            case "double", "float", "float8" -> {
                 cursor.tryConsume("precision");
                 yield SqlType.DOUBLE;
             }
@@ -26,6 +26,11 @@ public final class TypeParser {
                 yield SqlType.VARCHAR;
             }
             case "timestamp", "timestamp_ltz", "timestamptz" -> readTimestamp(cursor);
+            case "date", "time" ->
+                throw name.createError(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "type \"%s\" is not supported; use TIMESTAMP with DATE_TRUNC('day', t) or DATE_FORMAT(t, 'HH:mm')"
+                                .formatted(name.value()));
             default ->
                 throw name.createError(
                         SqlState.FEATURE_NOT_SUPPORTED,

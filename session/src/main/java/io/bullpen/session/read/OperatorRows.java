@@ -1,0 +1,192 @@
+package io.bullpen.session.read;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.data.Column;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.Position;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.Step;
+import io.bullpen.session.ResultCursor;
+import io.bullpen.session.value.ResultTable;
+import io.bullpen.sql.BoundedQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of one join or aggregation over stored rows, computed by the workers' operators. Batch N of the input is a
+ * step at an event time of N nanoseconds, so all of it lies in one {@link BoundedQuery#WINDOW_OF_STORED_ROWS}.
+ */
+public final class OperatorRows implements ResultCursor<List<@Nullable Object>> {
+    private static final Column TIME_COLUMN = new Column("$batch", SqlType.ofTimestamp(9), false);
+    private static final long END_NANOS = BoundedQuery.WINDOW_OF_STORED_ROWS.sizeNanos();
+
+    private final LogicalNode node;
+    private final List<Column> inputColumns;
+    private final ResultCursor<List<@Nullable Object>> input;
+    private final LogicalPlan plan;
+    private final LocalDataflow dataflow;
+    private final LocalOutput output;
+    private List<List<@Nullable Object>> pendingRows = List.of();
+    private long timeNanos;
+
+    /** Creates a cursor that owns {@code input}, which replaces the input of {@code node}. */
+    public OperatorRows(
+            LogicalNode node, List<Column> inputColumns, ResultCursor<List<@Nullable Object>> input, Catalog catalog) {
+        this.node = node;
+        this.inputColumns = inputColumns;
+        this.input = input;
+        plan = buildPlan(node, inputColumns);
+        dataflow = new LocalDataflow(plan, Long.MIN_VALUE, catalog);
+        output = new LocalOutput(plan.columns(), OperatorRows::failStatement);
+    }
+
+    public List<Column> getColumns() {
+        return plan.columns();
+    }
+
+    @Override
+    public List<List<@Nullable Object>> readBatch() throws InterruptedException {
+        while (output.isEmpty() && timeNanos < END_NANOS) {
+            if (pendingRows.isEmpty()) {
+                pendingRows = input.readBatch();
+            }
+            if (pendingRows.isEmpty() && timeNanos == 0) {
+                timeNanos = END_NANOS;
+                return listResultsOfEmptyInput();
+            }
+            int rowCount = Math.min(pendingRows.size(), Vector.BATCH_CAPACITY);
+            runStep(pendingRows.subList(0, rowCount), rowCount == 0 ? END_NANOS : timeNanos + 1);
+            pendingRows = pendingRows.subList(rowCount, pendingRows.size());
+        }
+        return output.takeBatch();
+    }
+
+    @Override
+    public void close() {
+        input.close();
+    }
+
+    private void runStep(List<List<@Nullable Object>> rows, long endNanos) {
+        List<Vector> vectors = new ArrayList<>(new ResultTable(inputColumns, rows).toVectors());
+        vectors.add(Vector.of(TIME_COLUMN.type(), Collections.nCopies(rows.size(), timeNanos)));
+        vectors.add(Vector.of(
+                SqlType.BIGINT, LongStream.range(0, rows.size()).boxed().toList()));
+        Step step = new Step(Position.atTime(timeNanos), Position.atTime(endNanos), false);
+        dataflow.runStep(step, new SingleBatch(vectors, rows.size())).forEach(output::addChunk);
+        timeNanos = endNanos;
+        if (dataflow.getRetainedBytes() > (long) QueryPreview.MAX_MEBIBYTES << 20) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the groups need more than %d MiB; add a filter, or group by fewer columns"
+                            .formatted(QueryPreview.MAX_MEBIBYTES));
+        }
+    }
+
+    /** A window without rows has no result, but an aggregation without GROUP BY has one. */
+    private List<List<@Nullable Object>> listResultsOfEmptyInput() {
+        if (!(node instanceof LogicalNode.WindowAggregate aggregate)
+                || !aggregate.keys().isEmpty()) {
+            return List.of();
+        }
+        List<@Nullable Object> row = new ArrayList<>();
+        for (AggregateCall call : aggregate.calls()) {
+            boolean counts =
+                    call.function() == AggregateFunction.COUNT || call.function() == AggregateFunction.COUNT_DISTINCT;
+            row.add(counts ? Long.valueOf(0) : null);
+        }
+        return List.of(row);
+    }
+
+    private static LogicalPlan buildPlan(LogicalNode node, List<Column> inputColumns) {
+        List<Column> scanned =
+                Stream.concat(inputColumns.stream(), Stream.of(TIME_COLUMN)).toList();
+        LogicalNode scan = new LogicalNode.Scan(new StreamTable(
+                "",
+                scanned,
+                inputColumns.size(),
+                0,
+                "",
+                DataFormat.JSON,
+                null,
+                null,
+                null,
+                Collections.emptySortedMap()));
+        List<ColumnReference> results = new ArrayList<>();
+        LogicalNode operator = switch (node) {
+            case LogicalNode.LookupJoin join -> {
+                List<String> names = join.columnNames();
+                inputColumns.forEach(column -> results.add(new ColumnReference(column.name(), column.type())));
+                for (int index = 0; index < names.size(); index++) {
+                    results.add(new ColumnReference(
+                            names.get(index), join.table().columns().get(index).type()));
+                }
+                yield new LogicalNode.LookupJoin(scan, join.table(), join.keys(), names, join.outer());
+            }
+            case LogicalNode.WindowAggregate groups -> {
+                groups.keys().forEach(key -> results.add(key.toReference()));
+                groups.calls().forEach(call -> results.add(call.toReference()));
+                yield new LogicalNode.WindowAggregate(
+                        scan, groups.window(), groups.keys(), groups.windowStart(), groups.windowEnd(), groups.calls());
+            }
+            default -> throw new IllegalArgumentException(node.getClass().getSimpleName() + " needs an event time");
+        };
+        return new LogicalPlan(
+                new LogicalNode.Project(
+                        operator,
+                        results.stream()
+                                .map(column -> new NamedExpression(column.name(), column))
+                                .toList()),
+                results.stream()
+                        .map(column -> new Column(column.name(), column.type(), true))
+                        .toList());
+    }
+
+    /** The other fields of an error record describe the synthetic event times, so only its reason is reported. */
+    private static void failStatement(String errorRecord) {
+        String reason = Arrays.stream(EvaluationError.values())
+                .map(EvaluationError::getReason)
+                .filter(errorRecord::contains)
+                .findFirst()
+                .orElseThrow();
+        throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "an expression failed: " + reason);
+    }
+
+    private static final class SingleBatch implements TaskGraph.SourceRows {
+        private final List<Vector> columns;
+        private int remainingRowCount;
+
+        SingleBatch(List<Vector> columns, int rowCount) {
+            this.columns = columns;
+            this.remainingRowCount = rowCount;
+        }
+
+        @Override
+        public int loadBatch() {
+            int rowCount = remainingRowCount;
+            remainingRowCount = 0;
+            return rowCount;
+        }
+
+        @Override
+        public Vector getColumn(int index) {
+            return columns.get(index);
+        }
+    }
+}
