@@ -22,7 +22,12 @@ public final class Hashing {
         for (int index = offset; index < tailStart; index += Long.BYTES) {
             hash = mixWord(hash ^ ByteReader.getLong(bytes, index));
         }
-        return mixWord(hash ^ ((long) length << 56) ^ ByteReader.getPartialLong(bytes, tailStart, tailLength));
+        return finishHash(hash, ByteReader.getPartialLong(bytes, tailStart, tailLength), length);
+    }
+
+    /** Completes {@link #hashBytes} with the bytes after the last whole word. Without a whole word, {@code hash} is 0. */
+    public static long finishHash(long hash, long tailBytes, int length) {
+        return mixWord(hash ^ ((long) length << 56) ^ tailBytes);
     }
 
     /** Writes the hash of each row's {@code keys} to {@code hashes}. */

@@ -24,6 +24,9 @@ public final class StringDictionary {
     private int size;
     private int maxLength;
 
+    /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
+    long prefetchedBits;
+
     public int intern(String text) {
         byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
         return intern(encoded, 0, encoded.length);
@@ -35,9 +38,34 @@ public final class StringDictionary {
 
     /** Returns the code of the given bytes, and adds them if they are new. */
     public int intern(byte[] source, int offset, int length) {
-        long hash = Hashing.hashBytes(source, offset, length);
+        return intern(source, offset, length, Hashing.hashBytes(source, offset, length));
+    }
+
+    /** Is {@link #intern(byte[], int, int)} for bytes whose {@link Hashing#hashBytes} is known. */
+    public int intern(byte[] source, int offset, int length, long hash) {
         int code = findCode(source, offset, length, hash);
         return code >= 0 ? code : addEntry(source, offset, length, hash);
+    }
+
+    /**
+     * Loads what the first two probes for each of {@code count} hashes read, in short loops whose cache misses overlap.
+     * Overwrites two elements of {@code scratch} per hash.
+     */
+    public void prefetchEntries(long[] probeHashes, int count, int[] scratch) {
+        int mask = slots.length - 1;
+        for (int i = 0; i < count; i++) {
+            scratch[2 * i] = Math.max(slots[(int) probeHashes[i] & mask] - 1, 0);
+            scratch[2 * i + 1] = Math.max(slots[((int) probeHashes[i] + 1) & mask] - 1, 0);
+        }
+        long bits = 0;
+        for (int i = 0; i < 2 * count; i++) {
+            bits |= hashes[scratch[i]];
+            scratch[i] = offsets[scratch[i]];
+        }
+        for (int i = 0; maxLength >= Long.BYTES && i < 2 * count; i++) {
+            bits += getBytes()[scratch[i]];
+        }
+        prefetchedBits = bits;
     }
 
     /** Returns the code of the given bytes, or -1 if they are absent. */

@@ -8,6 +8,7 @@ import io.bullpen.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes Avro's binary encoding of the schema that {@link AvroSchemas} derives. */
@@ -16,6 +17,7 @@ final class AvroRowDecoder implements RowDecoder {
     private static final int MAX_DECIMAL_BYTES = 16;
 
     private final ColumnDomain[] domains;
+    private final PendingStrings[] strings;
     private final AvroFieldSequence fields;
 
     /** The index of the column that is being read, which {@link #fields} sets. */
@@ -28,11 +30,12 @@ final class AvroRowDecoder implements RowDecoder {
         domains = columns.stream()
                 .map(column -> new ColumnDomain(column, AvroSchemas.getUnitNanos(column.type())))
                 .toArray(ColumnDomain[]::new);
+        strings = Stream.generate(PendingStrings::new).limit(columns.size()).toArray(PendingStrings[]::new);
         fields = AvroFieldSequence.of(columns);
     }
 
     @Override
-    public @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
+    public @Nullable String stageRow(byte[] source, int offset, int length, Vector[] columns, int row) {
         index = offset;
         end = offset + length;
         try {
@@ -41,6 +44,13 @@ final class AvroRowDecoder implements RowDecoder {
             return e.describeFor(domains[field].column);
         }
         return index == end ? null : (end - index) + " bytes follow the last column";
+    }
+
+    @Override
+    public void finishRows() {
+        for (PendingStrings column : strings) {
+            column.finishRows();
+        }
     }
 
     /** Reads the union branch of a nullable field, and returns true if a value follows. */
@@ -80,8 +90,7 @@ final class AvroRowDecoder implements RowDecoder {
 
     void readString(byte[] source, Vector target, int row) throws InvalidRecordException {
         int start = skipBytes(readSmallLong(source));
-        Utf8.checkBytes(source, start, index);
-        target.getWords()[row] = target.getDictionary().intern(source, start, index - start);
+        strings[field].storeString(source, start, index, target, row);
     }
 
     void readDecimal(byte[] source, Vector target, int row) throws InvalidRecordException {

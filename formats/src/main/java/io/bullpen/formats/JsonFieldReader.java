@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class JsonFieldReader {
     private static final long END_OF_1970_NANOS = Duration.ofDays(365).toNanos();
 
+    final PendingStrings strings = new PendingStrings();
+
     private final ColumnDomain domain;
     private final boolean unitDeclared;
     private final TimestampParser timestamps = new TimestampParser();
@@ -42,7 +44,8 @@ final class JsonFieldReader {
             }
             case VARCHAR -> {
                 checkToken(token == Token.STRING, token);
-                words[row] = scanner.internText(target.getDictionary());
+                // An escape may denote an unpaired surrogate, which is valid JSON, but which this rejects.
+                strings.storeString(scanner.getTextBytes(), scanner.getTextStart(), scanner.getTextEnd(), target, row);
             }
             case INT, BIGINT, INTERVAL ->
                 words[row] = domain.checkRange(getNumber(token, scanner).toLong(scanner.getTextBytes()));

@@ -54,7 +54,7 @@ final class JsonRowDecoder implements RowDecoder {
     }
 
     @Override
-    public @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
+    public @Nullable String stageRow(byte[] source, int offset, int length, Vector[] columns, int row) {
         Arrays.fill(outcomes, MISSING);
         try {
             scanner.openRecord(source, offset, length);
@@ -63,7 +63,14 @@ final class JsonRowDecoder implements RowDecoder {
         } catch (InvalidRecordException e) {
             return e.getMessage();
         }
-        return finishRow(columns, row);
+        return checkOutcomes(columns, row);
+    }
+
+    @Override
+    public void finishRows() {
+        for (JsonFieldReader reader : readers) {
+            reader.strings.finishRows();
+        }
     }
 
     private void readMembers(byte[] source, int end, Vector[] columns, int row) throws InvalidRecordException {
@@ -102,7 +109,7 @@ final class JsonRowDecoder implements RowDecoder {
         }
     }
 
-    private @Nullable String finishRow(Vector[] columns, int row) {
+    private @Nullable String checkOutcomes(Vector[] columns, int row) {
         for (int i = 0; i < outcomes.length; i++) {
             if (outcomes[i] == INVALID) {
                 return failures[i];

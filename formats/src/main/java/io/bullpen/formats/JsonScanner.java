@@ -3,7 +3,6 @@ package io.bullpen.formats;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.StringDictionary;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -75,14 +74,6 @@ final class JsonScanner {
 
     int getTextEnd() {
         return textEnd;
-    }
-
-    int internText(StringDictionary dictionary) throws InvalidRecordException {
-        if (escaped) {
-            // An escape may denote an unpaired surrogate, which is valid JSON but not a valid VARCHAR.
-            Utf8.checkBytes(getTextBytes(), textStart, textEnd);
-        }
-        return dictionary.intern(getTextBytes(), textStart, textEnd - textStart);
     }
 
     /** Returns true if {@code token} is a number, quoted or not, and makes it the current {@link #number}. */

@@ -19,6 +19,18 @@ public interface RowDecoder {
      * @param columns one vector per table column, with capacity for {@code row}
      * @return null on success; otherwise why the record is invalid, in which case the row's contents are unspecified
      */
+    default @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
+        String problem = stageRow(source, offset, length, columns, row);
+        finishRows();
+        return problem;
+    }
+
+    /**
+     * Is {@link #decodeRow} for one of many records. Until {@link #finishRows}, the row's strings are unspecified and the
+     * caller must not reset {@code columns}.
+     */
     @Nullable
-    String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row);
+    String stageRow(byte[] source, int offset, int length, Vector[] columns, int row);
+
+    void finishRows();
 }

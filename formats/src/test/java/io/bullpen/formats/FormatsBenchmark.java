@@ -48,12 +48,13 @@ final class FormatsBenchmark {
         RowDecoder decoder = RowDecoder.create(RandomRows.createTable(COLUMNS, format, null));
         printTime(format + " decode", () -> {
             for (int row = 0; row < ROW_COUNT; row++) {
-                String failure = decoder.decodeRow(
+                String failure = decoder.stageRow(
                         records.getArray(), offsets[row], offsets[row + 1] - offsets[row], vectors, row);
                 if (failure != null) {
                     throw new IllegalStateException(failure);
                 }
             }
+            decoder.finishRows();
         });
 
         RowEncoder encoder = RowEncoder.create(format, RESULT_COLUMNS, List.of(SqlType.VARCHAR));

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,6 +106,27 @@ class RowDecoderTest {
                 RandomRows.createTable(List.of(new Column("s", SqlType.VARCHAR, false)), DataFormat.AVRO, null));
         assertThat(avro.compareDecoders(HexFormat.of().parseHex("8080808080800261")))
                 .contains("but 1 remain");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void completesStagedStringsOfOverwrittenRowsAndSeveralBatches(DataFormat format) {
+        List<Column> columns = List.of(new Column("s", SqlType.VARCHAR, true));
+        RowDecoder decoder = RowDecoder.create(RandomRows.createTable(columns, format, null));
+        int rowCount = 4 * PendingStrings.MIN_LARGE_DICTIONARY_SIZE;
+        Vector[][] batches = {RandomRows.createVectors(columns, rowCount), RandomRows.createVectors(columns, rowCount)};
+        Object[] expected = new Object[2 * rowCount];
+        Random random = new Random(1);
+        for (int index = 0; index < expected.length; index += random.nextInt(2)) {
+            expected[index] = random.nextInt(5) == 0 ? null : "é".repeat(random.nextInt(6)) + random.nextInt(300);
+            byte[] record = RowFormats.encodeRow(new Object[] {expected[index]}, columns, format);
+            assertThat(decoder.stageRow(record, 0, record.length, batches[index / rowCount], index % rowCount))
+                    .isNull();
+        }
+        decoder.finishRows();
+        assertThat(IntStream.range(0, expected.length)
+                        .mapToObj(index -> batches[index / rowCount][0].getObject(index % rowCount)))
+                .containsExactly(expected);
     }
 
     private static byte[] mutateRecord(byte[] record, Random random) {

@@ -42,6 +42,7 @@ final class DecodedRows implements TaskGraph.SourceRows {
             keyAndValue.readBytes(keyLength);
             decodeRow(partition, keyAndValue.readSlice());
         }
+        decoder.finishRows();
     }
 
     @Override
@@ -69,7 +70,7 @@ final class DecodedRows implements TaskGraph.SourceRows {
             columns[i].reset(CAPACITY);
             columns[i].setDictionary(dictionaries.get(i));
         }
-        String error = decoder.decodeRow(value.array(), value.offset(), value.length(), columns, row);
+        String error = decoder.stageRow(value.array(), value.offset(), value.length(), columns, row);
         if (error != null) {
             throw new IllegalArgumentException("The stream does not have the columns of a generated trade: " + error);
         }

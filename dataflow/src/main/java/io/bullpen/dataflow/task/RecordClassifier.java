@@ -52,6 +52,18 @@ public final class RecordClassifier {
 
     /** Classifies the cursor's current record, and decodes its value into {@code row} of {@code columns}. */
     public Kind classifyRecord(int partition, RecordCursor record, Vector[] columns, int row) {
+        Kind kind = stageRecord(partition, record, columns, row);
+        finishRows();
+        return kind;
+    }
+
+    /** Completes the strings of the rows that {@link #stageRecord} has decoded. */
+    void finishRows() {
+        decoder.finishRows();
+    }
+
+    /** Is {@link #classifyRecord} with the contract of {@link RowDecoder#stageRow}. */
+    Kind stageRecord(int partition, RecordCursor record, Vector[] columns, int row) {
         if (record.getValueLength() < 0) {
             return classifyHeartbeat(record);
         }
@@ -60,7 +72,7 @@ public final class RecordClassifier {
                     Kind.INVALID_RECORD,
                     "the value has %d bytes; the limit is %d".formatted(record.getValueLength(), MAX_VALUE_BYTES));
         }
-        String problem = decoder.decodeRow(
+        String problem = decoder.stageRow(
                 record.getValueArray(), record.getValueOffset(), record.getValueLength(), columns, row);
         if (problem != null) {
             return rejectRecord(Kind.INVALID_RECORD, problem);
@@ -69,8 +81,7 @@ public final class RecordClassifier {
         if (times.getMark(row) != Vector.PRESENT) {
             return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
         }
-        if (partitioning != null
-                && partitioning.computePartition(columns[partitioning.columnIndex()], row) != partition) {
+        if (partitioning != null && computePartition(partitioning, columns, row) != partition) {
             return rejectRecord(
                     Kind.WRONG_PARTITION, "the 'partitioned-by' column does not hash to partition " + partition);
         }
@@ -91,6 +102,11 @@ public final class RecordClassifier {
     /** Returns why the last record was rejected. */
     public String getDetail() {
         return detail;
+    }
+
+    private int computePartition(SourcePartitioning declared, Vector[] columns, int row) {
+        finishRows();
+        return declared.computePartition(columns[declared.columnIndex()], row);
     }
 
     private Kind classifyHeartbeat(RecordCursor record) {

@@ -210,7 +210,7 @@ final class SourceReader {
             partition.applyAdvances(record.getOffset());
             RowChunk chunk = buffer.getOpenChunk();
             RecordClassifier.Kind kind =
-                    classifier.classifyRecord(partition.getIndex(), record, chunk.getColumns(), chunk.getRowCount());
+                    classifier.stageRecord(partition.getIndex(), record, chunk.getColumns(), chunk.getRowCount());
             long timeNanos = classifier.getTimeNanos();
             if (kind == RecordClassifier.Kind.HEARTBEAT) {
                 partition.raiseWatermark(Math.min(timeNanos, classifier.getTimeCapNanos() - latenessNanos));
@@ -226,6 +226,7 @@ final class SourceReader {
                 long sequence = Position.toSequence(partition.getIndex(), record.getOffset());
                 if (!restored.isAbove(timeNanos, sequence)) {
                     if (sampler.countRow()) {
+                        classifier.finishRows();
                         sampler.sampleRow(chunk.getColumns(), chunk.getRowCount(), sequence);
                     }
                     buffer.acceptRow(timeNanos, sequence, record.getValueLength());
@@ -234,6 +235,7 @@ final class SourceReader {
                 acceptedCount++;
             }
         }
+        classifier.finishRows();
         partition.addCounts(new RecordCounts(acceptedCount, lateCount, rejectedCount));
         partition.finishFetch(start, maxTimeNanos, fetched);
         sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
