@@ -60,10 +60,11 @@ public final class Router {
         }
         switch (routing) {
             case Routing.ToSingle single -> Arrays.fill(keyGroups, 0, rowCount, single.keyGroup());
-            case Routing.ByHash _ -> {
+            case Routing.ByHash hash -> {
+                int mask = -(KeyGroups.COUNT / hash.keyGroupCount());
                 Hashing.hashRows(keys, rowCount, hashes);
                 for (int row = 0; row < rowCount; row++) {
-                    keyGroups[row] = KeyGroups.fromHash(hashes[row]);
+                    keyGroups[row] = KeyGroups.fromHash(hashes[row]) & mask;
                 }
             }
             case Routing.BySourcePartition source -> {

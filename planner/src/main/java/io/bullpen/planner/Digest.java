@@ -85,6 +85,8 @@ final class Digest {
             case Window window ->
                 writeParts(target, window.kind(), window.sizeNanos(), window.slideNanos(), window.offsetNanos());
             case SortKey key -> writeParts(target, key.expression(), key.descending(), key.nullsFirst());
+            case Routing.ByHash routing
+            when SlicePlanner.isNarrow(routing) -> writeParts(target, "hash", routing.keys(), routing.keyGroupCount());
             case Routing.ByHash routing -> writeParts(target, "hash", routing.keys());
             case Routing.BySourcePartition routing -> writeParts(target, "source", routing.key());
             case Routing.ToSingle routing -> writeParts(target, "single", routing.keyGroup());

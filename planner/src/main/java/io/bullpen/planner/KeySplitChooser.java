@@ -43,6 +43,7 @@ public record KeySplitChooser(int taskCount, int sampledRowCount) {
                 .toList();
         return query.strategy() == Strategy.KEY
                         && splittable
+                        && !SlicePlanner.isNarrow(placement)
                         && columns.size() == placement.keys().size()
                 ? columns
                 : List.of();

@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -105,7 +106,9 @@ final class OperatorFormatter {
 
     String formatRouting(Routing routing) {
         return switch (routing) {
-            case Routing.ByHash _ -> "hash" + formatExpressions(routing.keys());
+            case Routing.ByHash hash ->
+                "hash" + formatExpressions(routing.keys())
+                        + (hash.keyGroupCount() < KeyGroups.COUNT ? " on " + hash.keyGroupCount() + " tasks" : "");
             case Routing.BySourcePartition _ -> "source-partition" + formatExpressions(routing.keys());
             case Routing.ToSingle _ -> "single";
         };

@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -13,13 +14,11 @@ import io.bullpen.planner.cost.StreamStatistics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 
 /** Describes the path of one query through a shared plan, from its output down to the scan. */
@@ -80,20 +79,38 @@ final class PlanExplainer {
     }
 
     private String formatCosts() {
-        SortedMap<Strategy, Double> costs = chooser.estimateCosts();
+        Partitioning chosen = new Partitioning(query.strategy(), query.placement());
+        Map<Partitioning, Double> costs = chooser.estimateCosts(chosen);
         StringBuilder text = new StringBuilder(String.format(
                 Locale.ROOT,
                 "Cost: adds %.2f ns per event to the busiest of %d tasks at %.0f events/s (%s)\n",
-                costs.get(query.strategy()),
+                costs.remove(chosen),
                 statistics.taskCount(),
                 chooser.getStatistics().eventsPerSecond(),
                 statistics.sampledRowCount() == 0 ? "no statistics" : statistics.sampledRowCount() + " sampled rows"));
-        for (Strategy strategy : EnumSet.complementOf(EnumSet.of(query.strategy()))) {
-            String reason = chooser.findObstacle(strategy)
-                    .orElseGet(() -> String.format(Locale.ROOT, "would add %.2f ns", costs.get(strategy)));
-            text.append("Rejected: " + Planner.formatStrategy(strategy) + " (" + reason + ")\n");
+        for (Strategy strategy : Strategy.values()) {
+            String prefix = "Rejected: " + Planner.formatStrategy(strategy);
+            chooser.findObstacle(strategy).ifPresent(obstacle -> text.append(prefix + " (" + obstacle + ")\n"));
+            costs.forEach((rejected, nanos) -> {
+                if (rejected.strategy() == strategy) {
+                    text.append(String.format(
+                            Locale.ROOT,
+                            "%s%s (would add %.2f ns)\n",
+                            prefix,
+                            describePlacement(rejected, chosen),
+                            nanos));
+                }
+            });
         }
         return text.toString();
+    }
+
+    private String describePlacement(Partitioning partitioning, Partitioning chosen) {
+        boolean differs = !partitioning.placement().equals(Placement.DEFAULT)
+                || !chosen.placement().equals(Placement.DEFAULT);
+        return partitioning.routesByKey() && differs
+                ? " by " + formatter.formatRouting(chooser.deriveRouting(partitioning))
+                : "";
     }
 
     private Optional<String> findEstimate(int index) {

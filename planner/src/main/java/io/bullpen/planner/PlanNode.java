@@ -91,7 +91,8 @@ final class PlanNode {
     PlanNode addRoutedPipeline(RowPipeline pipeline, Segment.Input required) {
         boolean exchangeFirst = id.equals(SCAN_ID)
                 && !(required.placement() instanceof Routing.ToSingle)
-                && pipeline.canEvaluateOnInput(required.keys());
+                && pipeline.canEvaluateOnInput(
+                        required.order() == null ? required.placement().keys() : required.keys());
         return exchangeFirst
                 ? reuseExchange(required).addPipeline(pipeline)
                 : addPipeline(pipeline).reuseExchange(required);

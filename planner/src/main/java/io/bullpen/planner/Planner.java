@@ -40,15 +40,16 @@ public final class Planner {
     }
 
     /**
-     * Returns the strategy to record for a new query.
+     * Returns the decisions to record for a new query.
      *
      * @param forced null to let the planner choose
      * @throws QueryException if {@code forced} cannot apply, or if the query exceeds a limit of the planner
      */
-    public static Strategy chooseStrategy(LogicalPlan plan, @Nullable Strategy forced, PlanningContext context) {
+    public static Partitioning choosePartitioning(
+            LogicalPlan plan, @Nullable Strategy forced, PlanningContext context) {
         StrategyChooser chooser = new StrategyChooser(plan, context);
         if (forced == null) {
-            return chooser.chooseCheapest();
+            return chooser.chooseCheapest(null);
         }
         Optional<String> obstacle = chooser.findObstacle(forced);
         if (obstacle.isPresent()) {
@@ -56,17 +57,20 @@ public final class Planner {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "'partitioning' = '%s' cannot apply: %s; use 'auto' or '%s'"
                             .formatted(
-                                    formatStrategy(forced), obstacle.get(), formatStrategy(chooser.chooseCheapest())));
+                                    formatStrategy(forced),
+                                    obstacle.get(),
+                                    formatStrategy(chooser.chooseCheapest(null).strategy())));
         }
-        return forced;
+        return Partitioning.of(forced).routesByKey() ? chooser.chooseCheapest(forced) : Partitioning.of(forced);
     }
 
     /** Returns the strategy for a new query beside {@code running}, on a stream without statistics. */
     public static Strategy chooseStrategy(LogicalPlan plan, @Nullable Strategy forced, List<StandingQuery> running) {
-        return chooseStrategy(
-                plan,
-                forced,
-                new PlanningContext(plan.findStream(), running, PlanChoices.NONE, StreamStatistics.ASSUMED));
+        return choosePartitioning(
+                        plan,
+                        forced,
+                        new PlanningContext(plan.findStream(), running, PlanChoices.NONE, StreamStatistics.ASSUMED))
+                .strategy();
     }
 
     /** Returns the default partition count on a stream without statistics. */

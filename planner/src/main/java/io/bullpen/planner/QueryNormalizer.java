@@ -17,6 +17,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.LookupJoin;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
 import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
+import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -259,6 +260,14 @@ final class QueryNormalizer {
     }
 
     private Routing choosePlacement(List<Expression> keys, String rowsName) {
+        Placement chosen = query.placement();
+        if (segments.isEmpty() && !chosen.equals(Placement.DEFAULT)) {
+            return new Routing.ByHash(
+                    chosen.keyIndexes().isEmpty()
+                            ? keys
+                            : chosen.keyIndexes().stream().map(keys::get).toList(),
+                    chosen.maxParallelism());
+        }
         boolean forcedSingle = query.strategy() == Strategy.SINGLE && segments.isEmpty();
         return provided.findGrouping(forcedSingle ? List.of() : keys)
                 .orElseGet(() -> forcedSingle || keys.isEmpty()

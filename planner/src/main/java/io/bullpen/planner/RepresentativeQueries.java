@@ -1,6 +1,8 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,8 +40,11 @@ final class RepresentativeQueries {
         List<StandingQuery> selected = new ArrayList<>();
         for (Entry entry : listDistinctEntries(queries)) {
             Segment.Input other = entry.operator().input();
-            List<Object> exchange =
-                    List.of(other.keys(), other.order() != null, entry.query().strategy());
+            List<Object> exchange = List.of(
+                    other.keys(),
+                    other.placement().keys(),
+                    other.order() != null,
+                    entry.query().strategy());
             if (countsByExchange.merge(exchange, 1, Integer::sum) <= QUERIES_PER_EXCHANGE
                     || (input.pipeline().fixed().equals(other.pipeline().fixed())
                             && input.pipeline()
@@ -51,12 +56,24 @@ final class RepresentativeQueries {
         return selected;
     }
 
+    /** Returns the routings by which {@code queries} exchange source rows. */
+    static List<Routing> listRowRoutings(List<StandingQuery> queries) {
+        return queries.stream()
+                .filter(query -> query.strategy() == Strategy.KEY)
+                .map(query -> getFirstOperator(query).input().placement())
+                .distinct()
+                .toList();
+    }
+
+    private static FirstOperator getFirstOperator(StandingQuery query) {
+        return FIRST_OPERATORS.computeIfAbsent(query, RepresentativeQueries::findFirstOperator);
+    }
+
     /** Prefers few later conditions, because such a query is the most likely to need every key of its operator. */
     private static Collection<Entry> listDistinctEntries(List<StandingQuery> queries) {
         Map<List<Object>, Entry> entries = new LinkedHashMap<>();
         queries.stream()
-                .map(query -> new Entry(
-                        query, FIRST_OPERATORS.computeIfAbsent(query, RepresentativeQueries::findFirstOperator)))
+                .map(query -> new Entry(query, getFirstOperator(query)))
                 .sorted(Comparator.comparingInt(entry -> entry.operator().laterConditionCount()))
                 .forEach(entry -> entries.putIfAbsent(
                         List.of(entry.operator().identity(), entry.query().strategy()), entry));

@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -107,6 +108,9 @@ final class SlicePlanner {
 
     /** A compound key is frequent only if each of its columns is split. Any one suffices, so it takes the cheapest. */
     private @Nullable Slicing chooseSlicing(Routing routing) {
+        if (isNarrow(routing)) {
+            return null;
+        }
         NavigableMap<Double, Slicing> slicingsByShare = new TreeMap<>();
         for (Expression key : routing.keys()) {
             Optional<KeySplit> split = splits.stream()
@@ -120,6 +124,11 @@ final class SlicePlanner {
                     new Slicing((ColumnReference) key, split.get().keys()));
         }
         return slicingsByShare.isEmpty() ? null : slicingsByShare.firstEntry().getValue();
+    }
+
+    /** Slices go to all tasks, which would undo the choice of fewer. */
+    static boolean isNarrow(Routing routing) {
+        return routing instanceof Routing.ByHash hash && hash.keyGroupCount() < KeyGroups.COUNT;
     }
 
     private boolean benefitsFromSplit(PhysicalNode node) {

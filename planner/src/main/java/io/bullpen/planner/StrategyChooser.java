@@ -1,19 +1,30 @@
 package io.bullpen.planner;
 
+import io.bullpen.data.KeyGroups;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.Placement;
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.planner.cost.StreamStatistics;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses how the source rows of a query reach its first keyed operator. Later operators follow from properties. */
 final class StrategyChooser {
-    /** TIME and SINGLE give up sharing with later queries for good, so they must make the whole plan this much cheaper. */
+    /** State that later queries are unlikely to share must make the whole plan this much cheaper. */
     private static final double UNSHARED_STATE_PENALTY = 1.1;
 
     /** Removes rounding errors, so that equal plans tie and the first strategy wins. */
@@ -34,6 +45,14 @@ final class StrategyChooser {
     /** Returns a query that is planned after all recorded ones. */
     static StandingQuery createCandidate(LogicalPlan plan, Strategy strategy) {
         return new StandingQuery(Integer.MAX_VALUE, "", plan, Long.MIN_VALUE, strategy, DataFormat.JSON, 1);
+    }
+
+    /** Returns the routing of the first keyed operator under {@code partitioning}. */
+    Routing deriveRouting(Partitioning partitioning) {
+        return QueryNormalizer.normalizeQuery(createCandidate(partitioning))
+                .getFirst()
+                .input()
+                .placement();
     }
 
     /** Returns why {@code strategy} cannot apply, if it cannot. */
@@ -62,20 +81,21 @@ final class StrategyChooser {
         return context.statistics();
     }
 
-    Strategy chooseCheapest() {
-        SortedMap<Strategy, Double> totals = estimateTotals(reduceContext());
-        return Collections.min(
-                        totals.entrySet(),
-                        Comparator.comparingLong(total ->
-                                Math.round(total.getValue() * getPenalty(total.getKey()) / COST_RESOLUTION_NANOS)))
-                .getKey();
+    /** Returns the cheapest alternative, among those of {@code forced} unless it is null. */
+    Partitioning chooseCheapest(@Nullable Strategy forced) {
+        PlanningContext reduced = reduceContext();
+        Map<Partitioning, Double> totals =
+                estimateTotals(reduced, forced == null ? List.of(Strategy.values()) : List.of(forced));
+        totals.replaceAll((partitioning, nanos) -> nanos * getPenalty(partitioning, reduced));
+        return findCheapest(totals, _ -> true).orElseThrow();
     }
 
-    /** Returns, for each applicable strategy, the nanoseconds per event that it adds to the busiest task. */
-    SortedMap<Strategy, Double> estimateCosts() {
+    /** Returns the nanoseconds per event that {@code chosen} and each alternative add to the busiest task. */
+    Map<Partitioning, Double> estimateCosts(Partitioning chosen) {
         PlanningContext reduced = reduceContext();
         double baseNanos = reduced.estimateNanosPerEvent();
-        SortedMap<Strategy, Double> costs = estimateTotals(reduced);
+        Map<Partitioning, Double> costs = estimateTotals(reduced, List.of(Strategy.values()));
+        addEstimate(costs, reduced, chosen);
         costs.replaceAll((_, totalNanos) -> totalNanos - baseNanos);
         return costs;
     }
@@ -84,23 +104,80 @@ final class StrategyChooser {
         return context.withRunning(RepresentativeQueries.selectRelated(context.running(), segment.input()));
     }
 
-    private SortedMap<Strategy, Double> estimateTotals(PlanningContext reduced) {
-        SortedMap<Strategy, Double> totals = new TreeMap<>();
-        for (Strategy strategy : Strategy.values()) {
-            if (findObstacle(strategy).isEmpty()) {
-                totals.put(
-                        strategy,
-                        reduced.addQuery(createCandidate(plan, strategy)).estimateNanosPerEvent());
-            }
+    /** Prices each strategy with each routing key, and then halves the parallelism of the best one while that pays. */
+    private Map<Partitioning, Double> estimateTotals(PlanningContext reduced, List<Strategy> strategies) {
+        Map<Partitioning, Double> totals = new LinkedHashMap<>();
+        List<Partitioning> defaults = strategies.stream()
+                .filter(strategy -> findObstacle(strategy).isEmpty())
+                .map(Partitioning::of)
+                .toList();
+        defaults.forEach(partitioning -> addEstimate(totals, reduced, partitioning));
+        for (List<Integer> keyIndexes : listOtherRoutingKeys(reduced)) {
+            Placement placement = new Placement(keyIndexes, KeyGroups.COUNT);
+            defaults.stream()
+                    .filter(Partitioning::routesByKey)
+                    .forEach(base -> addEstimate(totals, reduced, new Partitioning(base.strategy(), placement)));
+        }
+        if (!segment.input().keys().isEmpty()) {
+            findCheapest(totals, Partitioning::routesByKey)
+                    .ifPresent(widest -> addNarrowerEstimates(totals, reduced, widest));
         }
         return totals;
     }
 
-    private double getPenalty(Strategy strategy) {
-        if (strategy == Strategy.KEY || strategy == Strategy.TWO_PHASE) {
+    private void addNarrowerEstimates(Map<Partitioning, Double> totals, PlanningContext reduced, Partitioning widest) {
+        double previousNanos = addEstimate(totals, reduced, widest);
+        for (int count = Integer.highestOneBit(getStatistics().taskCount() - 1); count > 1; count /= 2) {
+            double nanos = addEstimate(totals, reduced, widest.withMaxParallelism(count));
+            if (nanos >= previousNanos) {
+                return;
+            }
+            previousNanos = nanos;
+        }
+    }
+
+    private double addEstimate(Map<Partitioning, Double> totals, PlanningContext reduced, Partitioning partitioning) {
+        return totals.computeIfAbsent(
+                partitioning,
+                _ -> reduced.addQuery(createCandidate(partitioning)).estimateNanosPerEvent());
+    }
+
+    /** Returns each single key, the whole key and the parts that running queries route by, except the default. */
+    private Set<List<Integer>> listOtherRoutingKeys(PlanningContext reduced) {
+        List<Expression> keys = segment.input().keys();
+        return Stream.of(
+                        keys.stream().map(List::of),
+                        Stream.of(keys),
+                        RepresentativeQueries.listRowRoutings(reduced.running()).stream()
+                                .map(Routing::keys))
+                .flatMap(Function.identity())
+                .filter(part -> !part.isEmpty()
+                        && keys.containsAll(part)
+                        && !new Routing.ByHash(part).equals(segment.input().placement()))
+                .map(part -> part.stream().map(keys::indexOf).toList())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private static Optional<Partitioning> findCheapest(
+            Map<Partitioning, Double> totals, Predicate<Partitioning> filter) {
+        return totals.entrySet().stream()
+                .filter(total -> filter.test(total.getKey()))
+                .min(Comparator.comparingLong(total -> Math.round(total.getValue() / COST_RESOLUTION_NANOS)))
+                .map(Map.Entry::getKey);
+    }
+
+    private StandingQuery createCandidate(Partitioning partitioning) {
+        return createCandidate(plan, partitioning.strategy()).withPlacement(partitioning.placement());
+    }
+
+    private double getPenalty(Partitioning partitioning, PlanningContext reduced) {
+        if (partitioning.routesByKey()
+                && (partitioning.placement().equals(Placement.DEFAULT)
+                        || RepresentativeQueries.listRowRoutings(reduced.running())
+                                .contains(deriveRouting(partitioning)))) {
             return 1;
         }
-        // An assumed selectivity or key count is no reason to give up routing by key.
+        // An assumed selectivity or key count is no reason to give up routing by the whole key.
         return getStatistics().sampledRowCount() == 0
                         && findObstacle(Strategy.KEY).isEmpty()
                 ? Double.POSITIVE_INFINITY

@@ -2,11 +2,12 @@ package io.bullpen.planner;
 
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
+import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.sql.QueryTranslator;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
@@ -43,15 +44,19 @@ final class TestCatalog {
         for (Statement statement : parseScript(script)) {
             Statement.CreateQuery create = (Statement.CreateQuery) statement;
             LogicalPlan plan = translateQuery(create.query().text());
-            Strategy strategy = Planner.chooseStrategy(plan, create.options().strategy(), queries);
-            queries.add(new StandingQuery(
-                    queries.size(),
-                    create.name(),
+            Partitioning partitioning = Planner.choosePartitioning(
                     plan,
-                    startNanos,
-                    strategy,
-                    DataFormat.AVRO,
-                    Planner.choosePartitionCount(plan)));
+                    create.options().strategy(),
+                    new PlanningContext(plan.findStream(), queries, PlanChoices.NONE, StreamStatistics.ASSUMED));
+            queries.add(new StandingQuery(
+                            queries.size(),
+                            create.name(),
+                            plan,
+                            startNanos,
+                            partitioning.strategy(),
+                            DataFormat.AVRO,
+                            Planner.choosePartitionCount(plan))
+                    .withPlacement(partitioning.placement()));
         }
         return List.copyOf(queries);
     }

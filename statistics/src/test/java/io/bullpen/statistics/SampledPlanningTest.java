@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.bullpen.data.Position;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.planner.Partitioning;
 import io.bullpen.planner.Planner;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.StrategyReviser;
@@ -140,7 +142,37 @@ class SampledPlanningTest {
                 .isCloseTo((double) Arrays.stream(values).distinct().count(), withinPercentage(15));
     }
 
+    @Test
+    void routesByPartOfTheKeyOnlyIfThatExchangeExists() {
+        StreamStatistics statistics = sampleStream(1_000_000, _ -> random.nextInt(5000));
+        String sql = "SELECT COUNT(*)" + WINDOWS + "GROUP BY name, amount, window_start, window_end";
+
+        assertThat(choosePartitioning(sql, statistics).placement()).isEqualTo(Placement.DEFAULT);
+        assertThat(choosePartitioning(sql, statistics, createQuery(FRAME_BY_NAME, Strategy.KEY))
+                        .placement()
+                        .keyIndexes())
+                .hasSize(1);
+    }
+
+    @Test
+    void limitsParallelismOnlyIfOneReaderWouldSendToManyTasks() {
+        IntUnaryOperator drawKey = _ -> random.nextInt(1000);
+
+        assertThat(choosePartitioning(FRAME_BY_NAME, sampleStream(1_000_000, drawKey, 2000, _ -> 0))
+                        .placement()
+                        .maxParallelism())
+                .isBetween(8, 128);
+        assertThat(choosePartitioning(FRAME_BY_NAME, sampleStream(1_000_000, drawKey))
+                        .placement())
+                .isEqualTo(Placement.DEFAULT);
+    }
+
     private StreamStatistics sampleStream(int rowsPerSecond, IntUnaryOperator drawKeyInPartition) {
+        return sampleStream(rowsPerSecond, drawKeyInPartition, TASK_COUNT, partition -> partition);
+    }
+
+    private StreamStatistics sampleStream(
+            int rowsPerSecond, IntUnaryOperator drawKeyInPartition, int taskCount, IntUnaryOperator readerOfPartition) {
         List<SampledRow> rows = new ArrayList<>();
         for (int row = 0; row < StreamSample.TARGET_ROW_COUNT; row++) {
             int partition = row % TASK_COUNT;
@@ -157,13 +189,17 @@ class SampledPlanningTest {
         }
         return SampleAnalyzer.analyzeSample(
                 new StreamSample(TestStream.TABLE, rows, Map.of()),
-                TASK_COUNT,
-                partition -> partition,
+                taskCount,
+                readerOfPartition,
                 _ -> new ReferenceRows(owners));
     }
 
     private static Strategy chooseStrategy(String sql, StreamStatistics statistics, StandingQuery... running) {
-        return Planner.chooseStrategy(
+        return choosePartitioning(sql, statistics, running).strategy();
+    }
+
+    private static Partitioning choosePartitioning(String sql, StreamStatistics statistics, StandingQuery... running) {
+        return Planner.choosePartitioning(
                 translateQuery(sql),
                 null,
                 new PlanningContext(TestStream.TABLE, List.of(running), PlanChoices.NONE, statistics));

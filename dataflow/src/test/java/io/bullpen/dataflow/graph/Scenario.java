@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.data.KeyGroups;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Frame;
@@ -8,6 +9,7 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -191,9 +193,10 @@ final class Scenario {
             long endNanos = random.nextInt(3) == 0 ? drawChangeAfter(startNanos) : getEndNanos();
             DataFormat format = random.nextBoolean() ? DataFormat.JSON : DataFormat.AVRO;
             int partitionCount = random.nextInt(3) == 0 ? 4 : 1;
+            Strategy strategy = drawStrategy(plan);
             lifetimes.add(new Lifetime(
-                    new StandingQuery(
-                            lifetimes.size(), name, plan, startNanos, drawStrategy(plan), format, partitionCount),
+                    new StandingQuery(lifetimes.size(), name, plan, startNanos, strategy, format, partitionCount)
+                            .withPlacement(drawPlacement(strategy)),
                     endNanos));
             // A copy may also start while the original runs, and then shares its operators.
             startNanos = random.nextInt(3) == 0 ? drawChangeAfter(startNanos) : endNanos;
@@ -203,6 +206,13 @@ final class Scenario {
     private long drawChangeAfter(long timeNanos) {
         List<Long> laterTimes = List.copyOf(changeTimes.tailSet(timeNanos, false));
         return laterTimes.isEmpty() ? getEndNanos() : laterTimes.get(random.nextInt(laterTimes.size()));
+    }
+
+    private Placement drawPlacement(Strategy strategy) {
+        if (strategy != Strategy.KEY || random.nextBoolean()) {
+            return Placement.DEFAULT;
+        }
+        return new Placement(random.nextBoolean() ? List.of(0) : List.of(), random.nextBoolean() ? 2 : KeyGroups.COUNT);
     }
 
     private Strategy drawStrategy(LogicalPlan plan) {

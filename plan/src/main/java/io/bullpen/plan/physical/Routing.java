@@ -1,5 +1,6 @@
 package io.bullpen.plan.physical;
 
+import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.util.List;
@@ -9,14 +10,32 @@ public sealed interface Routing {
     /** Returns the expressions on which the key group depends. */
     List<Expression> keys();
 
-    /** Routes by the hash of {@code keys}. */
-    record ByHash(List<Expression> keys) implements Routing {}
+    /** Returns the most tasks that can receive rows. */
+    int getMaxParallelism();
+
+    /** Routes by the hash of {@code keys} to {@code keyGroupCount} evenly spaced key groups, a power of two. */
+    record ByHash(List<Expression> keys, int keyGroupCount) implements Routing {
+        public ByHash(List<Expression> keys) {
+            this(keys, KeyGroups.COUNT);
+        }
+
+        @Override
+        public int getMaxParallelism() {
+            return keyGroupCount;
+        }
+    }
 
     /** Routes to the reader of the source partition that holds {@code key}. */
     record BySourcePartition(Expression key, SourcePartitioning partitioning) implements Routing {
         @Override
         public List<Expression> keys() {
             return List.of(key);
+        }
+
+        @Override
+        public int getMaxParallelism() {
+            // The count is 0 until the table is bound to its topic.
+            return partitioning.partitionCount() == 0 ? KeyGroups.COUNT : partitioning.partitionCount();
         }
     }
 
@@ -25,6 +44,11 @@ public sealed interface Routing {
         @Override
         public List<Expression> keys() {
             return List.of();
+        }
+
+        @Override
+        public int getMaxParallelism() {
+            return 1;
         }
     }
 }

@@ -19,6 +19,7 @@ public record StandingQuery(
         LogicalPlan plan,
         long startNanos,
         Strategy strategy,
+        Placement placement,
         DataFormat format,
         int partitionCount,
         int cohort) {
@@ -32,7 +33,7 @@ public record StandingQuery(
     public static final int MAX_RESULT_STRING_BYTES = 1 << 20;
 
     public StandingQuery withStrategy(Strategy newStrategy) {
-        return new StandingQuery(id, name, plan, startNanos, newStrategy, format, partitionCount, cohort);
+        return new StandingQuery(id, name, plan, startNanos, newStrategy, placement, format, partitionCount, cohort);
     }
 
     /** Creates a query of the primary cohort. */
@@ -44,11 +45,15 @@ public record StandingQuery(
             Strategy strategy,
             DataFormat format,
             int partitionCount) {
-        this(id, name, plan, startNanos, strategy, format, partitionCount, PRIMARY_COHORT);
+        this(id, name, plan, startNanos, strategy, Placement.DEFAULT, format, partitionCount, PRIMARY_COHORT);
     }
 
     public StandingQuery withCohort(int newCohort) {
-        return new StandingQuery(id, name, plan, startNanos, strategy, format, partitionCount, newCohort);
+        return new StandingQuery(id, name, plan, startNanos, strategy, placement, format, partitionCount, newCohort);
+    }
+
+    public StandingQuery withPlacement(Placement newPlacement) {
+        return new StandingQuery(id, name, plan, startNanos, strategy, newPlacement, format, partitionCount, cohort);
     }
 
     /**

@@ -5,6 +5,7 @@ import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import java.util.HashSet;
 import java.util.List;
@@ -102,7 +103,11 @@ public final class CostModel {
     }
 
     private double priceExchange(PhysicalOperator.Exchange exchange, RowEstimate input, RowEstimate output) {
-        double sendNanos = SEND_NANOS + FAN_OUT_NANOS * Math.log(taskCount) / Math.log(2);
+        Routing routing = exchange.routing();
+        int destinationCount = exchange.slicing() != null
+                ? taskCount
+                : Math.min(taskCount, routing == null ? 1 : routing.getMaxParallelism());
+        double sendNanos = SEND_NANOS + FAN_OUT_NANOS * Math.log(destinationCount) / Math.log(2);
         double receiveNanos = RECEIVE_NANOS + (exchange.order() == null ? 0 : SORT_NANOS);
         double width = input.groups() == null ? 1 : PARTIAL_WIDTH;
         return width * (input.getBusiestRowsPerEvent() * sendNanos + output.getBusiestRowsPerEvent() * receiveNanos);

@@ -1,5 +1,6 @@
 package io.bullpen.planner.cost;
 
+import io.bullpen.data.KeyGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -11,6 +12,8 @@ import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.KeySplitChooser;
 import java.util.HashMap;
 import java.util.List;
@@ -25,14 +28,19 @@ public final class RowEstimator {
 
     private final StreamStatistics statistics;
     private final List<Expression> sourceColumns;
+    private final int readerCount;
     private final Map<String, RowEstimate> estimatesByNodeId = new HashMap<>();
 
     public RowEstimator(PhysicalPlan plan, StreamStatistics statistics) {
         this.statistics = statistics;
-        sourceColumns = ((PhysicalOperator.Scan) plan.nodes().getFirst().operator())
-                .table().columns().stream()
-                        .<Expression>map(column -> new ColumnReference(column.name(), column.type()))
-                        .toList();
+        StreamTable table = ((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table();
+        SourcePartitioning partitioning = table.partitioning();
+        readerCount = partitioning == null || partitioning.partitionCount() == 0
+                ? statistics.taskCount()
+                : Math.min(statistics.taskCount(), partitioning.partitionCount());
+        sourceColumns = table.columns().stream()
+                .<Expression>map(column -> new ColumnReference(column.name(), column.type()))
+                .toList();
         RowEstimate source = new RowEstimate(
                 1, describeKeys(statistics.sample(), List.of()).busiestReaderShare(), true, statistics.sample(), null);
         for (PhysicalNode node : plan.nodes()) {
@@ -114,7 +122,15 @@ public final class RowEstimator {
             return input.moveRows(1.0 / statistics.taskCount());
         }
         if (routing == null) {
-            return input;
+            // Rows stay in their readers, except those of split keys.
+            return input.atReaders() && input.groups() == null
+                    ? new RowEstimate(
+                            input.rowsPerEvent(),
+                            Math.min(input.busiestShare(), KeySplitChooser.MIN_LOAD_TO_SPLIT / readerCount),
+                            true,
+                            input.sample(),
+                            null)
+                    : input;
         }
         KeyDistribution distribution = describeKeys(input.sample(), routing.keys());
         if (input.groups() != null) {
@@ -123,9 +139,15 @@ public final class RowEstimator {
                     .keyCount()
                     .applyAsDouble(input.sample().getSourceShare()
                             * countEvents(input.groups().spanNanos()));
-            return input.moveRows(1 / Math.clamp(keyCount, 1, statistics.taskCount()));
+            return input.moveRows(
+                    1 / Math.clamp(keyCount, 1, Math.min(statistics.taskCount(), routing.getMaxParallelism())));
         }
         double share = distribution.busiestOwnerShare();
+        if (routing instanceof Routing.ByHash hash && hash.keyGroupCount() < KeyGroups.COUNT) {
+            // The excess of the frequent keys is not split, and adds to the larger even share.
+            double evenShare = 1.0 / Math.min(hash.keyGroupCount(), statistics.taskCount());
+            return input.moveRows(Math.min(1, share - 1.0 / statistics.taskCount() + evenShare));
+        }
         // A greater imbalance lasts only until a plan version splits the frequent keys.
         boolean splittable = !routing.keys().isEmpty() && sourceColumns.containsAll(routing.keys());
         return input.moveRows(

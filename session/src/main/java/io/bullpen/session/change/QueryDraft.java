@@ -4,6 +4,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.planner.Partitioning;
 import io.bullpen.planner.Planner;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.sql.QueryOptions;
@@ -16,7 +17,7 @@ public record QueryDraft(
         String sql,
         QueryOptions options,
         LogicalPlan plan,
-        Strategy strategy,
+        Partitioning partitioning,
         DataFormat format,
         int partitionCount) {
 
@@ -33,7 +34,8 @@ public record QueryDraft(
                 sql.text(),
                 options,
                 plan,
-                Planner.chooseStrategy(plan, Objects.requireNonNullElse(options.strategy(), Strategy.SINGLE), context),
+                Planner.choosePartitioning(
+                        plan, Objects.requireNonNullElse(options.strategy(), Strategy.SINGLE), context),
                 Objects.requireNonNullElse(options.format(), plan.findStream().format()),
                 Objects.requireNonNullElseGet(
                         options.partitionCount(), () -> Planner.choosePartitionCount(plan, context.statistics())));
@@ -41,16 +43,17 @@ public record QueryDraft(
 
     /** Returns this draft with the forced strategy, or else the cheapest. */
     QueryDraft chooseStrategy(PlanningContext context) {
-        Strategy chosen = Planner.chooseStrategy(plan, options.strategy(), context);
+        Partitioning chosen = Planner.choosePartitioning(plan, options.strategy(), context);
         return new QueryDraft(name, sql, options, plan, chosen, format, partitionCount);
     }
 
     public StandingQuery toQuery(int id, long startNanos) {
-        return new StandingQuery(id, name, plan, startNanos, strategy, format, partitionCount);
+        return new StandingQuery(id, name, plan, startNanos, partitioning.strategy(), format, partitionCount)
+                .withPlacement(partitioning.placement());
     }
 
     /** Returns this draft with the format and the partitions of the topic that {@code query} writes. */
     QueryDraft withOutputOf(StandingQuery query) {
-        return new QueryDraft(name, sql, options, plan, strategy, query.format(), query.partitionCount());
+        return new QueryDraft(name, sql, options, plan, partitioning, query.format(), query.partitionCount());
     }
 }

@@ -7,6 +7,7 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.Partitioning;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.sql.Statement;
@@ -30,7 +31,7 @@ final class QueryResumption {
                 old.sql(),
                 statement.options(),
                 query.plan(),
-                query.strategy(),
+                new Partitioning(query.strategy(), query.placement()),
                 query.format(),
                 query.partitionCount());
         long endNanos = Math.max(old.endNanos(), old.outputStartNanos());

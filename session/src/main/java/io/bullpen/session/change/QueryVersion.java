@@ -35,7 +35,7 @@ record QueryVersion(
     /** Continues the output of {@code old} from {@code endNanos}. Options that {@code draft} omits are inherited. */
     static QueryVersion createSuccessor(QueryEntry old, QueryDraft draft, long endNanos, CatalogChange ending) {
         SortedMap<String, String> options = new TreeMap<>(old.options());
-        if (draft.strategy() != old.query().strategy()) {
+        if (draft.partitioning().strategy() != old.query().strategy()) {
             options.remove("partitioning");
         }
         options.putAll(draft.options().written());
