@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.EvaluationError;
@@ -82,6 +85,12 @@ class ReferenceEquivalenceTest {
                 .extracting(ReferenceExecutor.RowError::offset)
                 .containsExactlyInAnyOrder(6L, 7L);
         new Scenario(workload, random).checkEngineOutput();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "firstSeed", matches = ".+", disabledReason = "takes as long as the other tests")
+    void runsQueriesWithManyShortLivedKeys() throws IOException {
+        checkTradeQueries(Path.of("src/test/resources/many-keys.sql"), listSeeds().findFirst().orElseThrow(), 150_000);
     }
 
     private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {

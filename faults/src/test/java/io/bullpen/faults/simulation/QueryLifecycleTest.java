@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.plan.physical.StandingQuery;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -120,6 +122,27 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(countRecords("bullpen.results.replaced"))
                 .isPositive()
                 .isEqualTo(countRecords("bullpen.results.unchanged"));
+    }
+
+    @Test
+    void sharesTheWindowStateOfAMergedQueryOnceItIsReplaced() {
+        String select =
+                " AS SELECT name, window_end, COUNT(*) FROM HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND,"
+                        + " INTERVAL '2' SECOND) GROUP BY 1, 2";
+        startCluster("off");
+        execute("CREATE QUERY original" + select);
+        runFeed(3000);
+        execute("CREATE QUERY history WITH ('start' = 'earliest')" + select);
+        runFeed(4000);
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertThat(getProgress("history").entry().query().cohort()).isNotEqualTo(StandingQuery.PRIMARY_COHORT);
+
+        execute("CREATE OR REPLACE QUERY history" + select);
+        runFeed(5000);
+
+        assertThat(getProgress("history").entry().query().cohort()).isEqualTo(StandingQuery.PRIMARY_COHORT);
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.history")).isEqualTo(countRecords("bullpen.results.original"));
     }
 
     @ParameterizedTest
