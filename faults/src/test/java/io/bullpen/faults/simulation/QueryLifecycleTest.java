@@ -1,7 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.plan.physical.StandingQuery;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -13,6 +11,7 @@ import io.bullpen.catalog.PositionSnapshot;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.rows.RowEdit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +49,10 @@ class QueryLifecycleTest extends ClusterFixture {
     void createsAHistoricalQueryInOneTransaction() {
         startCluster("off");
         runFeed(3000);
+        // The first mark is a transaction too, so it must not coincide with the statement.
+        assertThat(simulator.runUntil(
+                        () -> !getCatalog().getStream("events").marks().isEmpty(), 10_000))
+                .isTrue();
         long version = getCatalog().version();
 
         execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
