@@ -2,22 +2,48 @@ package io.bullpen.broker;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import kafka.server.BrokerServer;
+import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import kafka.server.Server;
+import kafka.server.SharedServer;
+import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
+import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.MetadataVersion;
 import org.apache.kafka.server.common.TransactionVersion;
+import org.slf4j.LoggerFactory;
 
 /** A running Apache Kafka node. */
 public final class Broker implements AutoCloseable {
     /** A constant lets the nodes of a quorum format their directories independently, and change addresses later. */
     private static final String CLUSTER_ID = "YnVsbHBlbi1jbHVzdGVyMQ";
 
-    private final KafkaRaftServer server;
+    private final SharedServer shared;
+    private final ControllerServer controller;
+    private final BrokerServer broker;
 
-    private Broker(KafkaRaftServer server) {
-        this.server = server;
+    /** Assembles the node, because {@link KafkaRaftServer} cannot pause between the starts of its two roles. */
+    private Broker(KafkaConfig configuration) {
+        var storage =
+                KafkaRaftServer.initializeLogDirs(configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
+        shared = new SharedServer(
+                configuration,
+                storage._1(),
+                Time.SYSTEM,
+                Server.initializeMetrics(configuration, Time.SYSTEM, CLUSTER_ID),
+                CompletableFuture.completedFuture(QuorumConfig.parseVoterConnections(
+                        configuration.quorumConfig().voters())),
+                /* bootstrapServers= */ List.of(),
+                new StandardFaultHandlerFactory(),
+                ServerSocketFactory.INSTANCE);
+        broker = new CorrectedBrokerServer(shared);
+        controller = new ControllerServer(shared, KafkaRaftServer.configSchema(), storage._2());
     }
 
     /**
@@ -27,19 +53,25 @@ public final class Broker implements AutoCloseable {
     public static Broker start(BrokerSettings settings) {
         KafkaConfig configuration = new KafkaConfig(BrokerProperties.buildProperties(settings), false);
         formatStorage(settings);
-        KafkaRaftServer server = new KafkaRaftServer(configuration, Time.SYSTEM);
-        server.startup();
-        return new Broker(server);
+        Broker node = new Broker(configuration);
+        node.controller.startup();
+        if (settings.quorum().size() > 1) {
+            FenceListener.waitUntilFenced(node.shared.loader(), settings.id());
+        }
+        node.broker.startup();
+        return node;
     }
 
     public void awaitShutdown() {
-        server.awaitShutdown();
+        broker.awaitShutdown();
+        controller.awaitShutdown();
     }
 
     @Override
     public void close() {
-        server.shutdown();
-        server.awaitShutdown();
+        broker.shutdown();
+        controller.shutdown();
+        awaitShutdown();
     }
 
     private static void formatStorage(BrokerSettings settings) {

@@ -16,21 +16,29 @@ import io.bullpen.environment.log.RecordChunk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Tests that each need a cluster of their own. */
-@Timeout(180)
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BrokerFailureTest {
     @TempDir
     Path directory;
@@ -134,15 +142,57 @@ class BrokerFailureTest {
     }
 
     @Test
+    void completesTransactionInPartitionThatHadNoLeaderAtItsCommit() throws Exception {
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3));
+                var producer = beginTransactionInNewTopic(cluster, "offline", List.of(0))) {
+            cluster.stopBroker(0);
+            producer.commitTransaction();
+            cluster.startBroker(0);
+
+            assertThat(cluster.readValues(new LogPartition("offline", 0))).containsExactly("first");
+        }
+    }
+
+    /** The position topic is shortened like this, so an offline replica can miss the marker of a transaction. */
+    @Test
+    @EnabledIfSystemProperty(
+            named = "bullpen.slowTests",
+            matches = "true",
+            disabledReason = "tests Kafka rather than the client")
+    void endsTransactionInReplicaThatMissedItsDeletedMarker() throws Exception {
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3));
+                var admin = cluster.openAdmin()) {
+            LogPartition partition = new LogPartition("positions", 0);
+            var producer = beginTransactionInNewTopic(cluster, partition.topic(), List.of(0, 1, 2));
+            cluster.stopBroker(0);
+            LogWriter writer = cluster.log.openWriter("task").join();
+            producer.close(Duration.ZERO);
+            long endOffset =
+                    cluster.log.listOffsets(partition.topic()).join().getFirst().end();
+            writer.commit(List.of(encodeValues(partition, List.of("copy")))).join();
+            cluster.log.deleteRecords(partition, endOffset).join();
+
+            cluster.startBroker(0);
+            var elected = Set.of(new TopicPartition(partition.topic(), 0));
+            while (admin.electLeaders(ElectionType.PREFERRED, elected).partitions().get().values().stream()
+                    .anyMatch(Optional::isPresent)) {
+                Thread.sleep(100);
+            }
+
+            assertThat(cluster.readValues(partition)).containsExactly("copy");
+        }
+    }
+
+    @Test
     @Timeout(1800)
     @EnabledIfSystemProperty(
             named = "bullpen.slowTests",
             matches = "true",
             disabledReason = "commits 33,000 transactions")
     void changesProducerIdWhenTheEpochOverflows() throws Exception {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1));
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3));
                 var admin = cluster.openAdmin()) {
-            LogPartition partition = cluster.createPartition("epochs");
+            List<LogPartition> partitions = cluster.createPartitions("epochs", 3);
             LogWriter writer = cluster.log.openWriter("epochs").join();
             long firstId = admin.describeTransactions(List.of("epochs"))
                     .description("epochs")
@@ -150,15 +200,30 @@ class BrokerFailureTest {
                     .producerId();
             List<String> values =
                     IntStream.range(0, 33_000).mapToObj(Integer::toString).toList();
-            values.forEach(value -> writer.commit(List.of(encodeValues(partition, List.of(value))))
-                    .join());
+            values.forEach(value ->
+                    writer.commit(encodeForEach(partitions, List.of(value))).join());
             assertThat(admin.describeTransactions(List.of("epochs"))
                             .description("epochs")
                             .get()
                             .producerId())
                     .isNotEqualTo(firstId);
-            assertThat(cluster.readValues(partition)).isEqualTo(values);
+            partitions.forEach(
+                    partition -> assertThat(cluster.readValues(partition)).isEqualTo(values));
         }
+    }
+
+    private static KafkaProducer<String, String> beginTransactionInNewTopic(
+            TestCluster cluster, String topic, List<Integer> replicaIds) throws Exception {
+        try (var admin = cluster.openAdmin()) {
+            admin.createTopics(List.of(new NewTopic(topic, Map.of(0, replicaIds))))
+                    .all()
+                    .get();
+        }
+        var producer = cluster.openStockProducer(Map.of("transactional.id", "task"));
+        producer.initTransactions();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(topic, "first")).get();
+        return producer;
     }
 
     private static void appendValues(TestCluster cluster, LogPartition partition, String... values) {
