@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,14 +34,21 @@ final class GenerationManager {
     /** A new dataflow waits this long after its last new query, so that queries created together share one pass. */
     private static final int START_DELAY_MILLIS = 1000;
 
+    /** The longest wait for a checkpoint before tasks are added. It exceeds the default checkpoint interval. */
+    private static final int CHECKPOINT_WAIT_MILLIS = 8000;
+
     private final NodeEnvironment environment;
     private final Scope term;
     private final CatalogWriter writer;
     private final Membership membership;
     private final Map<Integer, Observation> observations = new HashMap<>();
+    private final Map<Integer, CheckpointWait> checkpointWaits = new HashMap<>();
 
     /** Since when a dataflow has been seen in some {@code state}. */
     private record Observation(int state, long sinceMillis) {}
+
+    /** A dataflow gets more tasks when it has a checkpoint after {@code checkpointNanos}. */
+    private record CheckpointWait(long checkpointNanos, long deadlineMillis) {}
 
     GenerationManager(NodeEnvironment environment, Scope term, CatalogWriter writer, Membership membership) {
         this.environment = environment;
@@ -57,6 +65,7 @@ final class GenerationManager {
     CompletableFuture<Catalog> startNextReassignment() {
         Catalog catalog = writer.getCatalog();
         observations.keySet().retainAll(catalog.dataflows().keySet());
+        checkpointWaits.keySet().retainAll(catalog.dataflows().keySet());
         List<DataflowEntry> due = new ArrayList<>();
         List<DataflowEntry> others = new ArrayList<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
@@ -123,7 +132,24 @@ final class GenerationManager {
                     : null;
         }
         List<Generation.TaskSlot> expected = dataflow.error() == null ? membership.listUsableSlots() : List.of();
-        return membership.isSettled() && !expected.equals(generation.tasks()) ? dataflow : null;
+        if (!membership.isSettled() || expected.equals(generation.tasks())) {
+            checkpointWaits.remove(dataflow.id());
+            return null;
+        }
+        boolean onlyAdds = !generation.tasks().isEmpty() && Set.copyOf(expected).containsAll(generation.tasks());
+        return onlyAdds && isAwaitingCheckpoint(dataflow) ? null : dataflow;
+    }
+
+    /** Output stalls while a new generation replays from the last checkpoint, which is least right after one. */
+    private boolean isAwaitingCheckpoint(DataflowEntry dataflow) {
+        ClusterStatus status = membership.sampleStatus();
+        long checkpointNanos = status.findCheckpoint(dataflow).timeNanos();
+        CheckpointWait wait = checkpointWaits.computeIfAbsent(
+                dataflow.id(),
+                _ -> new CheckpointWait(checkpointNanos, term.getElapsedMillis() + CHECKPOINT_WAIT_MILLIS));
+        return checkpointNanos == wait.checkpointNanos()
+                && status.findCommittedNanos(dataflow) > checkpointNanos
+                && term.getElapsedMillis() < wait.deadlineMillis();
     }
 
     private SortedMap<String, NodeMessage.GenerationFailure> findFailures(DataflowEntry dataflow) {

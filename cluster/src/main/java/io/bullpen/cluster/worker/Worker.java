@@ -70,6 +70,10 @@ public final class Worker implements AutoCloseable {
         scope.execute(() -> {
             scope.addCloseAction(() -> tasks.values().forEach(Task::stop));
             catalogLog.start();
+            scope.whenDone(
+                    catalogLog.readToEnd().thenAcceptAsync(host.getPlanCache()::warmUp, taskThreads.getFirst()),
+                    _ -> {},
+                    failure -> LOGGER.debug("Skipped the warm-up", failure));
             scope.schedulePeriodically(NodeEnvironment.HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
         });
     }

@@ -7,7 +7,6 @@ import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.environment.Futures;
 import io.bullpen.plan.physical.PhysicalPlan;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,13 +93,9 @@ final class GraphSwitcher {
     }
 
     private TaskGraph buildGraph(Catalog catalog, long timeNanos) {
-        List<StandingQuery> queries = catalog.listRunningQueries(context.id().dataflowId(), timeNanos);
         PlanCache cache = context.host().getPlanCache();
-        PhysicalPlan plan = cache.getPlan(
-                catalog.getStream(context.dataflow().table()).table(),
-                queries,
-                catalog.getPlan(context.id().dataflowId()).getChoices(timeNanos));
-        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
+        PhysicalPlan plan = cache.getPlan(catalog, context.dataflow(), timeNanos);
+        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, context.dataflow(), timeNanos);
         return graph == null
                 ? OperatorGraph.create(plan, referenceRows, context.id().index(), context.getTaskCount())
                 : graph.switchPlan(plan, referenceRows);

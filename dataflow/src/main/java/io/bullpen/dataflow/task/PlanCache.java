@@ -1,7 +1,9 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
@@ -18,20 +20,38 @@ import java.util.function.Function;
 /** Lets the tasks of a worker share the immutable results of planning. It keeps the most recently used few. */
 public final class PlanCache {
     private static final int CAPACITY = 16;
+    private static final long LATEST_NANOS = Long.MAX_VALUE - 1;
 
     private final LinkedHashMap<PlanInputs, PhysicalPlan> plans = new LinkedHashMap<>();
     private final LinkedHashMap<ReferenceEntry, ReferenceRows> versions = new LinkedHashMap<>();
 
     private record PlanInputs(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {}
 
-    synchronized PhysicalPlan getPlan(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {
+    /**
+     * Builds and discards the current graph of each dataflow. That takes a new process about a second, mostly to load and
+     * generate classes, for which the other workers would otherwise wait when it receives its first task.
+     */
+    public void warmUp(Catalog catalog) {
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            var _ = OperatorGraph.create(
+                    getPlan(catalog, dataflow, LATEST_NANOS),
+                    getReferenceRows(catalog, dataflow, LATEST_NANOS),
+                    /* taskIndex= */ 0,
+                    /* taskCount= */ 1);
+        }
+    }
+
+    synchronized PhysicalPlan getPlan(Catalog catalog, DataflowEntry dataflow, long timeNanos) {
+        StreamTable table = catalog.getStream(dataflow.table()).table();
+        List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), timeNanos);
+        PlanChoices choices = catalog.getPlan(dataflow.id()).getChoices(timeNanos);
         return computeIfAbsent(
                 plans, new PlanInputs(table, queries, choices), _ -> Planner.buildPlan(table, queries, choices));
     }
 
-    /** Returns the versions, at {@code timeNanos}, of the reference tables that {@code queries} join. */
-    synchronized Map<String, ReferenceRows> getReferenceRows(
-            Catalog catalog, List<StandingQuery> queries, long timeNanos) {
+    /** Returns the versions, at {@code timeNanos}, of the reference tables that the running queries join. */
+    synchronized Map<String, ReferenceRows> getReferenceRows(Catalog catalog, DataflowEntry dataflow, long timeNanos) {
+        List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), timeNanos);
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
         for (ReferenceEntry entry : catalog.listJoinedTables(queries)) {
             List<ReferenceEntry.Change> applied = entry.changes().stream()

@@ -28,7 +28,7 @@ public final class ResultTimeline {
     private final Histogram healthyLatencyMillis = new Histogram(3);
     private final NavigableSet<Long> delayedArrivalMillis = new TreeSet<>();
     private final Map<String, String> violationsByTopic = new TreeMap<>();
-    private final Map<Long, Delay> longestDelaysBySecond = new HashMap<>();
+    private final Map<Map.Entry<Long, Boolean>, Delay> longestDelaysBySecond = new HashMap<>();
 
     /** A result of {@code topic} arrived {@code latencyMillis} after it became final. */
     record Delay(String topic, long finalityMillis, long latencyMillis, boolean healthy) {}
@@ -56,7 +56,7 @@ public final class ResultTimeline {
         return healthyLatencyMillis;
     }
 
-    /** Returns the slowest of the results that became final in each second. */
+    /** Returns the slowest of the results that became final in each second, apart for those between faults. */
     Collection<Delay> listLongestDelays() {
         return longestDelaysBySecond.values();
     }
@@ -101,7 +101,7 @@ public final class ResultTimeline {
             healthyLatencyMillis.recordValue(arrivalMillis - finalityMillis);
         }
         longestDelaysBySecond.merge(
-                finalityMillis / 1000,
+                Map.entry(finalityMillis / 1000, healthy),
                 new Delay(topic, finalityMillis, arrivalMillis - finalityMillis, healthy),
                 (first, second) -> second.latencyMillis() > first.latencyMillis() ? second : first);
     }
