@@ -23,7 +23,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -52,6 +51,9 @@ final class ClusterObserver implements AutoCloseable {
     private final Admin admin;
     private final RecordingConsumer sourceConsumer;
     private final RecordingConsumer outputConsumer;
+
+    /** The lowest ID so far. While the main dataflow restarts, only one that catches up may report tasks. */
+    private int mainDataflowId = Integer.MAX_VALUE;
 
     /** The latest generation of the main dataflow, and the workers that run it. */
     record Assignment(int generation, Set<String> workerIds) {}
@@ -142,14 +144,14 @@ final class ClusterObserver implements AutoCloseable {
         return awaitValue("every active worker to run a task", () -> {
             Map<String, String> states = new HashMap<>();
             visitRows("SHOW WORKERS", row -> states.put(row.getString("worker"), row.getString("state")));
-            NavigableMap<Integer, Map<String, Integer>> generationsByDataflow = new TreeMap<>();
+            Map<Integer, Map<String, Integer>> generationsByDataflow = new TreeMap<>();
             visitRows(
                     "SHOW TASKS",
                     row -> generationsByDataflow
                             .computeIfAbsent(row.getInt("dataflow"), _ -> new HashMap<>())
                             .put(row.getString("worker"), row.getInt("generation")));
-            return generationsByDataflow.values().stream()
-                    .findFirst()
+            mainDataflowId = generationsByDataflow.keySet().stream().reduce(mainDataflowId, Math::min);
+            return Optional.ofNullable(generationsByDataflow.get(mainDataflowId))
                     .filter(generations -> Set.copyOf(generations.values()).size() == 1)
                     .filter(generations -> cluster.listWorkers().stream()
                             .map(TestNode::getId)
