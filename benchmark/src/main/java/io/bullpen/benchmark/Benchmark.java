@@ -36,6 +36,10 @@ public record Benchmark(
             createEmptySource(log, settings.feed().destination());
             ClusterClient cluster = new ClusterClient(connection);
             cluster.createTables(settings.workload());
+            if (settings.comparesStrategies()) {
+                return new StrategyComparison(this, settings, log, progress)
+                        .compareStrategies(describeConditions(settings));
+            }
             BenchmarkRun run = new BenchmarkRun(settings, log, kafka.namespace(), cluster, processes, progress);
             Measurements measurements = settings.feed().schedule().paced() ? run.runPaced() : run.runPreloaded();
 

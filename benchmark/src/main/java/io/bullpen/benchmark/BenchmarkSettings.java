@@ -24,7 +24,8 @@ public record BenchmarkSettings(
         @Nullable Integer sampledQueryCount,
         @Nullable Double keyFraction,
         @Nullable Duration workerKillTime,
-        List<Duration> memoryProbeTimes) {
+        List<Duration> memoryProbeTimes,
+        boolean comparesStrategies) {
     private static final Duration MAX_UNTRUNCATED_DURATION = Duration.ofMinutes(3);
     private static final long REFERENCE_QUERY_EVENTS_PER_CORE = 200_000_000;
     private static final int MIN_SAMPLED_QUERY_COUNT = 6;
@@ -35,6 +36,9 @@ public record BenchmarkSettings(
     private static final double LONG_FEED_KEY_FRACTION = 0.002;
 
     public BenchmarkSettings {
+        if (comparesStrategies && feed.schedule().paced()) {
+            throw new IllegalArgumentException("--compare-strategies reads one log repeatedly; pass --preload");
+        }
         if (feed.schedule().paced() && warmUp.compareTo(feed.schedule().duration()) >= 0) {
             throw new IllegalArgumentException(
                     "a warm-up of %s leaves nothing of the duration %s to measure; shorten it"

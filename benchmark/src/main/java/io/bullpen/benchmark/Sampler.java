@@ -92,7 +92,7 @@ final class Sampler {
         return cpuTimes.getOrDefault(process, Duration.ZERO).toNanos() / 1e9;
     }
 
-    private Instant readCommittedTime() throws SQLException {
+    Instant readCommittedTime() throws SQLException {
         List<Instant> times = new ArrayList<>();
         cluster.visitRows("SHOW QUERIES", row -> {
             if (row.getString("state").equals("failed")) {

@@ -75,19 +75,29 @@ public record Workload(
                 : ColumnModel.readModels(stream.columns(), directory);
     }
 
+    List<Statement.CreateQuery> parseQueries() {
+        return queryStatements.stream()
+                .map(text -> (Statement.CreateQuery) StatementParser.parseStatement(SqlText.of(text)))
+                .toList();
+    }
+
+    static String formatQuery(String name, Statement.CreateQuery create, Map<String, String> overrides) {
+        Map<String, String> options = new TreeMap<>(create.options().written());
+        options.putIfAbsent("start", "earliest");
+        return "CREATE QUERY %s %s AS %s"
+                .formatted(
+                        SqlScript.quoteIdentifier(name),
+                        formatOptions(options, overrides),
+                        create.query().text());
+    }
+
     private static List<String> readQueries(Path file, Map<String, String> overrides) throws IOException {
         List<String> statements = new ArrayList<>();
         for (SqlText text : SqlScript.splitStatements(Files.readString(file))) {
             if (!(StatementParser.parseStatement(text) instanceof Statement.CreateQuery create)) {
                 throw new IllegalArgumentException(file + " may hold only CREATE QUERY statements");
             }
-            Map<String, String> options = new TreeMap<>(create.options().written());
-            options.putIfAbsent("start", "earliest");
-            statements.add("CREATE QUERY %s %s AS %s"
-                    .formatted(
-                            SqlScript.quoteIdentifier(create.name()),
-                            formatOptions(options, overrides),
-                            create.query().text()));
+            statements.add(formatQuery(create.name(), create, overrides));
         }
         if (statements.isEmpty()) {
             throw new IllegalArgumentException(file + " holds no statement; add a CREATE QUERY");

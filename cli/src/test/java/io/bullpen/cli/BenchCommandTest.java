@@ -30,6 +30,7 @@ class BenchCommandTest {
     void refusesContradictoryOptions() {
         runBench("--warm-up 5s").assertFailure("leaves nothing");
         runBench("--allowed-lateness 1s").assertFailure("--allowed-lateness 200ms");
+        runBench("--compare-strategies").assertFailure("pass --preload");
         runBench("--sample-keys 2").assertFailure("key fraction");
     }
 

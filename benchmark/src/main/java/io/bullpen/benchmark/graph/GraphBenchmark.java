@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the operator graphs, including the encoding of results. Generating and decoding trades is not timed. */
 public final class GraphBenchmark {
@@ -37,6 +38,7 @@ public final class GraphBenchmark {
             Path directory,
             Path queryFile,
             DataFormat format,
+            @Nullable String partitioning,
             int symbolCount,
             double hotShare,
             boolean splitsKeys,
@@ -54,8 +56,11 @@ public final class GraphBenchmark {
 
     /** Runs every step, and prints the report to {@code out}. */
     public void runWorkload(PrintWriter out) throws IOException {
-        Workload files =
-                Workload.readDirectory(settings.directory(), settings.queryFile(), Map.of("format", "avro"), Map.of());
+        Workload files = Workload.readDirectory(
+                settings.directory(),
+                settings.queryFile(),
+                Map.of("format", "avro"),
+                settings.partitioning() == null ? Map.of() : Map.of("partitioning", settings.partitioning()));
         List<ColumnModel> columns = files.readColumnModels(settings.directory());
         if (settings.splitsKeys() && !columns.isEmpty()) {
             throw new IllegalArgumentException(

@@ -70,6 +70,11 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable String partitioning;
 
     @Option(
+            names = "--compare-strategies",
+            description = "Time each query alone, with auto and with every applicable strategy.")
+    private boolean comparesStrategies;
+
+    @Option(
             names = "--warm-up",
             paramLabel = "DURATION",
             description = "The unmeasured start of a paced feed. Default: a third, up to 30s.")
@@ -189,6 +194,7 @@ public final class BenchCommand implements Callable<Integer> {
                 sampledQueryCount,
                 keyFraction,
                 workerKillTime,
-                memoryProbeTimes);
+                memoryProbeTimes,
+                comparesStrategies);
     }
 }

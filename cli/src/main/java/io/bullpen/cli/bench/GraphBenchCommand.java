@@ -7,6 +7,7 @@ import io.bullpen.plan.table.DataFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -29,6 +30,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
 
     @Option(names = "--format", description = "Format of the results.")
     private DataFormat format = DataFormat.AVRO;
+
+    @Option(names = "--partitioning", paramLabel = "STRATEGY", description = "The 'partitioning' of every query.")
+    private @Nullable String partitioning;
 
     @Option(names = "--symbols", description = "Number of symbols.")
     private int symbolCount = 40_000;
@@ -66,6 +70,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 directory,
                 queryFile,
                 format,
+                partitioning,
                 symbolCount,
                 hotShare,
                 splitsKeys,
