@@ -1,4 +1,5 @@
 package io.bullpen.runtime.state;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import io.bullpen.data.Hashing;
 import io.bullpen.data.SqlType;
@@ -13,8 +14,10 @@ final class KeyColumn {
     private final @Nullable StringInterner interner;
     private Vector input;
 
-    /** The words of {@code input}, with strings as codes of the dictionary of {@code stored}. */
+    /** The words of {@code input}, with strings as codes of the dictionary of {@code stored}, and none unspecified. */
     private long[] inputWords = {};
+
+    private long[] wordBuffer = {};
 
     KeyColumn(SqlType type) {
         stored = new Vector(type);
@@ -37,34 +40,33 @@ final class KeyColumn {
     /** Makes {@code vector} the input and mixes its values into {@code hashes}. Overwrites {@code scratch}. */
     void hashInput(Vector vector, int rowCount, long[] hashes, int[] scratch) {
         input = vector;
-        if (interner == null) {
-            inputWords = vector.getWords();
-        } else {
-            interner.internStrings(vector, rowCount, scratch);
-            inputWords = inputWords.length < rowCount ? new long[hashes.length] : inputWords;
-            for (int row = 0; row < rowCount; row++) {
-                inputWords[row] = scratch[row];
-            }
+        long[] words = interner == null && !vector.hasMarks() ? vector.getWords() : normalizeWords(rowCount, scratch);
+        inputWords = words;
+        for (int row = 0; vector.isWide() && row < rowCount; row++) {
+            // A value that fits its word adds 0, as it does in a vector that is not wide.
+            hashes[row] += vector.getMark(row) == Vector.PRESENT ? Hashing.mixWord(vector.getHighWord(row) ^ (words[row] >> 63)) : 0;
         }
-        long[] words = inputWords;
-        boolean plain = vector.isPlain();
         for (int row = 0; row < rowCount; row++) {
-            hashes[row] = Hashing.mixWord(hashes[row] + (plain ? words[row] : foldValue(row)));
+            hashes[row] = Hashing.mixWord(hashes[row] + words[row]);
         }
     }
 
     /** Replaces each row's element of {@code keyIds} by -1, unless that key is certain to have the row's value. */
     void confirmCandidates(int[] keyIds, int rowCount) {
         long[] storedWords = stored.getWords();
-        if (storedWords.length == 0 || !input.isPlain() || !stored.isPlain()) {
+        if (storedWords.length == 0 || input.isWide() || stored.isWide()) {
             Arrays.fill(keyIds, 0, rowCount, -1);
             return;
         }
         for (int row = 0; row < rowCount; row++) {
             int keyId = keyIds[row];
             long difference = inputWords[row] ^ storedWords[keyId & ~(keyId >> 31)];
-            keyIds[row] = keyId | (int) ((difference | -difference) >> 63);
-        }
+            keyIds[row] = keyId | (int) ((difference | -difference) >> 63); }
+        if (hasSeparateMarks()) {
+        for (int row = 0; row < rowCount; row++) {
+            int keyId = keyIds[row];
+            keyIds[row] = keyId | (-(input.getMark(row) ^ stored.getMark(keyId & ~(keyId >> 31))) >> 31);
+        }}
     }
 
     boolean matchesInput(int row, int keyId) {
@@ -89,12 +91,20 @@ final class KeyColumn {
         return (long) stored.getWords().length * Long.BYTES + (interner == null ? 0 : interner.getRetainedBytes());
     }
 
-    /** Reduces a row to 64 bits. A present value that fits its word yields that word. */
-    private long foldValue(int row) {
-        if (input.getMark(row) != Vector.PRESENT) {
-            return Long.MIN_VALUE;
+    /** Returns false if words alone tell marks apart, as the codes of an interner do. */
+    private boolean hasSeparateMarks() {
+        return interner == null && (input.hasMarks() || stored.hasMarks());
+    }
+
+    private long[] normalizeWords(int rowCount, int[] scratch) {
+        wordBuffer = LongArrays.grow(wordBuffer, rowCount, 0);
+        if (interner != null) {
+            interner.internStrings(input, rowCount, scratch);
         }
-        long word = inputWords[row];
-        return word + Hashing.mixWord(input.getHighWord(row) ^ (word >> 63));
+        for (int row = 0; row < rowCount; row++) {
+            long word = input.getMark(row) == Vector.PRESENT ? input.getWords()[row] : Long.MIN_VALUE;
+            wordBuffer[row] = interner != null ? scratch[row] : word;
+        }
+        return wordBuffer;
     }
 }

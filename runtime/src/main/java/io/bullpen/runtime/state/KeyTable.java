@@ -14,6 +14,10 @@ import java.util.List;
  */
 public final class KeyTable {
     private static final int INITIAL_SLOT_COUNT = 16;
+private static final int PREFETCHED_SLOT_COUNT = 512;
+
+/** A smaller table is at most one eighth full, because there a collision costs more than a cache line. */
+private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
 
     private final List<SqlType> types;
     private final KeyColumn[] columns;
@@ -127,17 +131,35 @@ public final class KeyTable {
         for (int i = 0; i < columns.length; i++) {
             columns[i].hashInput(keys[i], rowCount, hashes, keyIds);
         }
-        // Most keys are in their first slot. Loops without branches test it, so that the cache misses overlap.
-        int mask = slots.length - 1;
-        for (int row = 0; row < rowCount; row++) {
-            keyIds[row] = (int) slots[(int) hashes[row] & mask] - 1;
-        }
+        findCandidates(rowCount, keyIds);
         for (KeyColumn column : columns) {
             column.confirmCandidates(keyIds, rowCount);
         }
         for (int row = 0; row < rowCount; row++) {
             if (keyIds[row] < 0) {
                 keyIds[row] = internRow(row, (int) hashes[row]);
+            }
+        }
+    }
+
+    /**
+     * Writes the first ID with each row's hash, or -1. The first loop has no branch, so its cache misses overlap, and
+     * the second finds its slots in the cache. Neither reads a stored key.
+     */
+    private void findCandidates(int rowCount, int[] keyIds) {
+        int mask = slots.length - 1;
+        for (int start = 0; start < rowCount; start += PREFETCHED_SLOT_COUNT) {
+            int end = Math.min(start + PREFETCHED_SLOT_COUNT, rowCount);
+            for (int row = start; row < end; row++) {
+                keyIds[row] = getHash(slots[(int) hashes[row] & mask]);
+            }
+            for (int row = start; row < end; row++) {
+                int hash = (int) hashes[row];
+                int slot = hash & mask;
+                for (int slotHash = keyIds[row]; slotHash != hash && slots[slot] != 0; slotHash = getHash(slots[slot])) {
+                    slot = (slot + 1) & mask;
+                }
+                keyIds[row] = (int) slots[slot] - 1;
             }
         }
     }
@@ -163,7 +185,7 @@ public final class KeyTable {
     }
 
     private int addKey(int row, int hash) {
-        if (size * 2 >= slots.length) {
+        if (size * (slots.length < MIN_HALF_FULL_SLOT_COUNT ? 8 : 2) >= slots.length) {
             long[] entries = slots;
             slots = new long[entries.length * 2];
             for (long entry : entries) {
