@@ -4,17 +4,18 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.StringDictionary;
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
-import org.jspecify.annotations.Nullable;
+
+import io.bullpen.data.TypeKind;
 
 /**
  * The self-contained encoding of a vector in a snapshot. The caller records the type and the row count.
  *
  * <pre>
- * | flags: byte | for each row: mark: byte, if MARKED | value, if the row is present |
- * string value: | length: varint | bytes |
- * other value:  | word minus the previous word: varint | high word: varint, if WIDE |
+ * | flags: byte | a mark per row: byte, if MARKED | a value per present row | their high words: varint, if WIDE |
+ * string:          | length: varint | bytes |
+ * DOUBLE, or WIDE: | word: int64 |
+ * other:           | word minus the previous word: varint |
  * </pre>
  */
 public final class VectorCodec {
@@ -26,32 +27,12 @@ public final class VectorCodec {
     /** Writes the first {@code rowCount} of {@code rows} of {@code source}. */
     public static void writeRows(ByteWriter target, Vector source, int[] rows, int rowCount) {
         target.writeByte((source.hasMarks() ? MARKED : 0) | (source.isWide() ? WIDE : 0));
-        StringDictionary dictionary = findDictionary(source);
-        long[] words = source.getWords();
-        if (dictionary == null && source.isPlain()) {
-            writeWords(target, words, rows, rowCount);
-            return;
-        }
-        long previous = 0;
-        for (int i = 0; i < rowCount; i++) {
-            int row = rows[i];
-            if (source.hasMarks()) {
-                target.writeByte(source.getMark(row));
-            }
-            if (source.getMark(row) != Vector.PRESENT) {
-                continue;
-            }
-            if (dictionary != null) {
-                int code = (int) words[row];
-                target.writeVarint(dictionary.getLength(code));
-                target.writeBytes(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
-            } else {
-                target.writeVarint(words[row] - previous);
-                previous = words[row];
-                if (source.isWide()) {
-                    target.writeVarint(source.getHighWord(row));
-                }
-            }
+        int[] presentRows = source.hasMarks() ? new int[rowCount] : rows;
+        int presentCount = source.hasMarks() ? writeMarks(target, source.useMarks(), rows, presentRows) : rowCount;
+        TypeKind kind = source.getType().kind();
+if (kind == TypeKind.VARCHAR) { writeStrings(target, source, presentRows, presentCount); } else if (kind == TypeKind.DOUBLE || source.isWide()) { writeWords(target, source.getWords(), presentRows, presentCount); } else { writeDifferences(target, source.getWords(), presentRows, presentCount); }
+        for (int i = 0; source.isWide() && i < presentCount; i++) {
+            target.writeVarint(source.getHighWord(presentRows[i]));
         }
     }
 
@@ -59,23 +40,70 @@ public final class VectorCodec {
     public static void readRows(ByteReader source, Vector target, int rowCount) {
         int flags = source.readByte();
         target.reset(rowCount);
-        StringDictionary dictionary = findDictionary(target);
+        for (int row = 0; (flags & MARKED) != 0 && row < rowCount; row++) {
+            target.setMark(row, source.readByte());
+        }
         long word = 0;
         for (int row = 0; row < rowCount; row++) {
-            byte mark = (flags & MARKED) != 0 ? source.readByte() : Vector.PRESENT;
-            if (mark != Vector.PRESENT) {
-                target.setMark(row, mark);
-            } else if (dictionary != null) {
-                ByteSlice bytes = source.readSlice();
-                target.getWords()[row] = dictionary.intern(bytes.array(), bytes.offset(), bytes.length());
+            if (target.getMark(row) == Vector.PRESENT) {
+                word = readWord(source, target, flags, word);
+                target.getWords()[row] = word;
+            }
+        }
+        for (int row = 0; (flags & WIDE) != 0 && row < rowCount; row++) {
+            if (target.getMark(row) == Vector.PRESENT) {
+                target.setWide(row, source.readVarint(), target.getWords()[row]);
+            }
+        }
+    }
+
+    private static long readWord(ByteReader source, Vector target, int flags, long previousWord) {
+        TypeKind kind = target.getType().kind();
+        if (kind == TypeKind.VARCHAR) {
+            ByteSlice bytes = source.readSlice();
+            return target.getDictionary().intern(bytes.array(), bytes.offset(), bytes.length());
+        }
+        return kind == TypeKind.DOUBLE || (flags & WIDE) != 0 ? source.readLong() : previousWord + source.readVarint();
+    }
+
+    /** Writes a mark per element of {@code presentRows}, copies the present rows there, and returns their number. */
+    private static int writeMarks(ByteWriter target, byte[] marks, int[] rows, int[] presentRows) {
+        byte[] bytes = target.reserve(presentRows.length);
+        int start = target.getLength();
+        int presentCount = 0;
+        for (int i = 0; i < presentRows.length; i++) {
+            bytes[start + i] = marks[rows[i]];
+            presentRows[presentCount] = rows[i];
+            presentCount += (bytes[start + i] - 1) >>> 31;
+        }
+        target.setLength(start + presentRows.length);
+        return presentCount;
+    }
+
+    private static void writeStrings(ByteWriter target, Vector source, int[] rows, int rowCount) {
+        StringDictionary dictionary = source.getDictionary();
+        for (int i = 0; i < rowCount; i++) {
+            int code = (int) source.getWords()[rows[i]];
+            int length = dictionary.getLength(code);
+            int start = target.getLength();
+            if (length < Long.BYTES) {
+                // The varint of such a length is one byte, so one word holds it and the string.
+                target.writeLong((ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset(code)) << Byte.SIZE) | (2L * length));
+                target.setLength(start + 1 + length);
             } else {
-                word += source.readVarint();
-                target.setWide(row, (flags & WIDE) != 0 ? source.readVarint() : word >> 63, word);
+                target.writeVarint(length);
+                target.writeBytes(dictionary.getBytes(), dictionary.getOffset(code), length);
             }
         }
     }
 
     private static void writeWords(ByteWriter target, long[] words, int[] rows, int rowCount) {
+        for (int i = 0; i < rowCount; i++) {
+            target.writeLong(words[rows[i]]);
+        }
+    }
+
+    private static void writeDifferences(ByteWriter target, long[] words, int[] rows, int rowCount) {
         byte[] bytes = target.reserve(Math.multiplyExact(rowCount, ByteWriter.MAX_VARINT_BYTES));
         int index = target.getLength();
         long previous = 0;
@@ -85,9 +113,5 @@ public final class VectorCodec {
             previous = word;
         }
         target.setLength(index);
-    }
-
-    private static @Nullable StringDictionary findDictionary(Vector vector) {
-        return vector.getType().kind() == TypeKind.VARCHAR ? vector.getDictionary() : null;
     }
 }
