@@ -1,10 +1,10 @@
 package io.bullpen.runtime.state;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import io.bullpen.data.Hashing;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +18,12 @@ final class KeyColumn {
     private long[] inputWords = {};
 
     private long[] wordBuffer = {};
+
+    /** The bits in which some number has differed from that of the first key. */
+    private long varyingBits;
+
+    /** 1 once an input has had marks. */
+    private int nullBitCount;
 
     KeyColumn(SqlType type) {
         stored = new Vector(type);
@@ -37,6 +43,30 @@ final class KeyColumn {
         return interner;
     }
 
+    /**
+     * Writes a number that identifies each row's value to {@code digits}, and returns how many bits such numbers need.
+     * A value keeps its digit until that width grows. Requires a stored key, and no wide value or error.
+     */
+    int computeDigits(Vector vector, int rowCount, int[] digits) {
+        if (interner != null) {
+            interner.internStrings(vector, rowCount, digits);
+            return Integer.SIZE
+                    - Integer.numberOfLeadingZeros(interner.getDictionary().size());
+        }
+        nullBitCount |= vector.hasMarks() ? 1 : 0;
+        long[] words = vector.getWords();
+        long firstWord = stored.getWords()[0];
+        long differences = varyingBits;
+        for (int row = 0; row < rowCount; row++) {
+            int mark = vector.getMark(row);
+            long difference = (words[row] ^ firstWord) & ((long) mark - Vector.NULL);
+            differences |= difference;
+            digits[row] = ((int) difference << nullBitCount) | mark;
+        }
+        varyingBits = differences;
+        return Long.SIZE - Long.numberOfLeadingZeros(varyingBits) + nullBitCount;
+    }
+
     /** Makes {@code vector} the input and mixes its values into {@code hashes}. Overwrites {@code scratch}. */
     void hashInput(Vector vector, int rowCount, long[] hashes, int[] scratch) {
         input = vector;
@@ -44,7 +74,9 @@ final class KeyColumn {
         inputWords = words;
         for (int row = 0; vector.isWide() && row < rowCount; row++) {
             // A value that fits its word adds 0, as it does in a vector that is not wide.
-            hashes[row] += vector.getMark(row) == Vector.PRESENT ? Hashing.mixWord(vector.getHighWord(row) ^ (words[row] >> 63)) : 0;
+            hashes[row] += vector.getMark(row) == Vector.PRESENT
+                    ? Hashing.mixWord(vector.getHighWord(row) ^ (words[row] >> 63))
+                    : 0;
         }
         for (int row = 0; row < rowCount; row++) {
             hashes[row] = Hashing.mixWord(hashes[row] + words[row]);
@@ -61,12 +93,14 @@ final class KeyColumn {
         for (int row = 0; row < rowCount; row++) {
             int keyId = keyIds[row];
             long difference = inputWords[row] ^ storedWords[keyId & ~(keyId >> 31)];
-            keyIds[row] = keyId | (int) ((difference | -difference) >> 63); }
+            keyIds[row] = keyId | (int) ((difference | -difference) >> 63);
+        }
         if (hasSeparateMarks()) {
-        for (int row = 0; row < rowCount; row++) {
-            int keyId = keyIds[row];
-            keyIds[row] = keyId | (-(input.getMark(row) ^ stored.getMark(keyId & ~(keyId >> 31))) >> 31);
-        }}
+            for (int row = 0; row < rowCount; row++) {
+                int keyId = keyIds[row];
+                keyIds[row] = keyId | (-(input.getMark(row) ^ stored.getMark(keyId & ~(keyId >> 31))) >> 31);
+            }
+        }
     }
 
     boolean matchesInput(int row, int keyId) {

@@ -14,10 +14,10 @@ import java.util.List;
  */
 public final class KeyTable {
     private static final int INITIAL_SLOT_COUNT = 16;
-private static final int PREFETCHED_SLOT_COUNT = 512;
+    private static final int PREFETCHED_SLOT_COUNT = 512;
 
-/** A smaller table is at most one eighth full, because there a collision costs more than a cache line. */
-private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
+    /** A smaller table is at most one eighth full, because there a collision costs more than a cache line. */
+    private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
 
     private final List<SqlType> types;
     private final KeyColumn[] columns;
@@ -25,14 +25,14 @@ private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
     /** Open-addressed table of (32 hash bits, ID + 1), in which 0 is an empty slot. */
     private long[] slots = new long[INITIAL_SLOT_COUNT];
 
-    private CodeCombinations combinations;
+    private DigitIndex digitIndex;
     private long[] hashes = {};
     private int size;
 
     public KeyTable(List<SqlType> types) {
         this.types = List.copyOf(types);
         columns = types.stream().map(KeyColumn::new).toArray(KeyColumn[]::new);
-        combinations = new CodeCombinations(columns.length);
+        digitIndex = new DigitIndex(columns);
     }
 
     public int size() {
@@ -46,11 +46,10 @@ private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
             internStrings(interner, keys[0], rowCount, keyIds);
         } else if (columns.length == 0 && size == 1) {
             Arrays.fill(keyIds, 0, rowCount, 0);
-        } else if (!CodeCombinations.canIndex(keys, rowCount)) {
+        } else if (digitIndex.tryFindIds(keys, rowCount, size, keyIds)) {
+            internUnknownRows(keys, rowCount, keyIds);
+        } else {
             internRows(keys, rowCount, keyIds);
-        } else if (!combinations.tryFindIds(keys, rowCount, keyIds)) {
-            internRows(keys, rowCount, keyIds);
-            combinations.storeIds(keys, rowCount, keyIds);
         }
     }
 
@@ -61,11 +60,16 @@ private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
 
     /** Returns new vectors that hold the given keys. */
     public Vector[] gatherKeys(int[] keyIds, int keyCount) {
-        Vector[] keys = createVectors();
-        for (int i = 0; i < keys.length; i++) {
-            keys[i].gather(getColumn(i), keyIds, keyCount);
+        return gatherRows(Arrays.stream(columns).map(KeyColumn::getStored).toArray(Vector[]::new), keyIds, keyCount);
+    }
+
+    /** Returns new vectors that hold the given rows of {@code keys}, which have the types of this table. */
+    public Vector[] gatherRows(Vector[] keys, int[] rows, int rowCount) {
+        Vector[] gathered = createVectors();
+        for (int i = 0; i < gathered.length; i++) {
+            gathered[i].gather(keys[i], rows, rowCount);
         }
-        return keys;
+        return gathered;
     }
 
     /** Writes the values of the given keys. The caller records {@code keyCount}. */
@@ -95,12 +99,13 @@ private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
     public void clear() {
         Arrays.setAll(columns, i -> new KeyColumn(types.get(i)));
         slots = new long[INITIAL_SLOT_COUNT];
-        combinations = new CodeCombinations(columns.length);
+        digitIndex = new DigitIndex(columns);
         size = 0;
     }
 
     public long getRetainedBytes() {
         return ((long) slots.length + hashes.length) * Long.BYTES
+                + digitIndex.getRetainedBytes()
                 + Arrays.stream(columns).mapToLong(KeyColumn::getRetainedBytes).sum();
     }
 
@@ -120,6 +125,28 @@ private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
                 stored.setMark(size, strings.getMark(row));
                 size++;
             }
+        }
+    }
+
+    /** Interns the rows whose element of {@code keyIds} is negative, and adds them to {@code digitIndex}. */
+    private void internUnknownRows(Vector[] keys, int rowCount, int[] keyIds) {
+        int unknownCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            unknownCount += keyIds[row] >>> 31;
+        }
+        if (unknownCount == 0) {
+            return;
+        }
+        int[] rows = new int[unknownCount];
+        for (int row = 0, i = 0; i < unknownCount; row++) {
+            rows[i] = row;
+            i += keyIds[row] >>> 31;
+        }
+        int[] unknownIds = new int[unknownCount];
+        internRows(gatherRows(keys, rows, unknownCount), unknownCount, unknownIds);
+        for (int i = 0; i < unknownCount; i++) {
+            keyIds[rows[i]] = unknownIds[i];
+            digitIndex.storeId(rows[i], unknownIds[i]);
         }
     }
 
@@ -156,7 +183,9 @@ private static final int MIN_HALF_FULL_SLOT_COUNT = 1 << 13;
             for (int row = start; row < end; row++) {
                 int hash = (int) hashes[row];
                 int slot = hash & mask;
-                for (int slotHash = keyIds[row]; slotHash != hash && slots[slot] != 0; slotHash = getHash(slots[slot])) {
+                for (int slotHash = keyIds[row];
+                        slotHash != hash && slots[slot] != 0;
+                        slotHash = getHash(slots[slot])) {
                     slot = (slot + 1) & mask;
                 }
                 keyIds[row] = (int) slots[slot] - 1;

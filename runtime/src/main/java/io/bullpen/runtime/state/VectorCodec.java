@@ -4,9 +4,8 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.StringDictionary;
-import io.bullpen.data.Vector;
-
 import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
 
 /**
  * The self-contained encoding of a vector in a snapshot. The caller records the type and the row count.
@@ -30,7 +29,13 @@ public final class VectorCodec {
         int[] presentRows = source.hasMarks() ? new int[rowCount] : rows;
         int presentCount = source.hasMarks() ? writeMarks(target, source.useMarks(), rows, presentRows) : rowCount;
         TypeKind kind = source.getType().kind();
-if (kind == TypeKind.VARCHAR) { writeStrings(target, source, presentRows, presentCount); } else if (kind == TypeKind.DOUBLE || source.isWide()) { writeWords(target, source.getWords(), presentRows, presentCount); } else { writeDifferences(target, source.getWords(), presentRows, presentCount); }
+        if (kind == TypeKind.VARCHAR) {
+            writeStrings(target, source, presentRows, presentCount);
+        } else if (kind == TypeKind.DOUBLE || source.isWide()) {
+            writeWords(target, source.getWords(), presentRows, presentCount);
+        } else {
+            writeDifferences(target, source.getWords(), presentRows, presentCount);
+        }
         for (int i = 0; source.isWide() && i < presentCount; i++) {
             target.writeVarint(source.getHighWord(presentRows[i]));
         }
@@ -88,7 +93,8 @@ if (kind == TypeKind.VARCHAR) { writeStrings(target, source, presentRows, presen
             int start = target.getLength();
             if (length < Long.BYTES) {
                 // The varint of such a length is one byte, so one word holds it and the string.
-                target.writeLong((ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset(code)) << Byte.SIZE) | (2L * length));
+                target.writeLong((ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset(code)) << Byte.SIZE)
+                        | (2L * length));
                 target.setLength(start + 1 + length);
             } else {
                 target.writeVarint(length);

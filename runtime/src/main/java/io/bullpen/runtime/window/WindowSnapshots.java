@@ -122,7 +122,8 @@ final class WindowSnapshots {
         for (int count = source.readVarintAsInt(); count > 0; count = source.readVarintAsInt()) {
             Vector[] keys = table.getKeys().readKeys(source, count);
             int[] rows = filter.selectKeys(keys, count);
-            int[] keyIds = internRows(keys, rows);
+            int[] keyIds = new int[rows.length];
+            table.getKeys().internKeys(table.getKeys().gatherRows(keys, rows, rows.length), rows.length, keyIds);
             var newRows = new IntArrayList(rows.length);
             int[] groups = new int[rows.length];
             for (int i = 0; i < rows.length; i++) {
@@ -136,16 +137,5 @@ final class WindowSnapshots {
             decoder.readGroups(count, newRows.toIntArray(), groups, paneStart);
             markChanged(groups, newRows.size());
         }
-    }
-
-    private int[] internRows(Vector[] keys, int[] rows) {
-        Vector[] selected = new Vector[keys.length];
-        for (int i = 0; i < keys.length; i++) {
-            selected[i] = new Vector(keys[i].getType());
-            selected[i].gather(keys[i], rows, rows.length);
-        }
-        int[] keyIds = new int[rows.length];
-        table.getKeys().internKeys(selected, rows.length, keyIds);
-        return keyIds;
     }
 }

@@ -79,6 +79,37 @@ class KeyTableTest {
     }
 
     @Test
+    void keepsIdsOfNumberPairsWhileTheirRangesGrowAndNullsAppear() {
+        KeyTable table = new KeyTable(List.of(SqlType.BIGINT, SqlType.INT));
+        Map<List<Object>, Integer> expectedIds = new HashMap<>();
+        int[] keyIds = new int[20];
+        for (int batch = 1; batch < 1000; batch++) {
+            Vector[] keys = {
+                Vector.of(
+                        SqlType.BIGINT,
+                        random.longs(keyIds.length, 1_000_000 - batch, 1_000_000 + batch)
+                                .boxed()
+                                .toList()),
+                Vector.of(
+                        SqlType.INT,
+                        random.longs(keyIds.length, batch < 900 ? 0 : -1, 2 + batch / 100)
+                                .boxed()
+                                .toList())
+            };
+            if (batch > 300 && random.nextBoolean()) {
+                keys[batch % 2].setMark(random.nextInt(keyIds.length), Vector.NULL);
+            }
+
+            table.internKeys(keys, keyIds.length, keyIds);
+
+            for (int row = 0; row < keyIds.length; row++) {
+                assertThat(keyIds[row])
+                        .isEqualTo(expectedIds.computeIfAbsent(getKey(keys, row), _ -> expectedIds.size()));
+            }
+        }
+    }
+
+    @Test
     void keepsIdsOfStringPairsWhileTheirDictionariesGrow() {
         KeyTable table = new KeyTable(List.of(SqlType.VARCHAR, SqlType.VARCHAR));
         Vector[] keys = {new Vector(SqlType.VARCHAR), new Vector(SqlType.VARCHAR)};
