@@ -14,6 +14,7 @@ final class BatchAdder {
     private static final int MAX_UPDATES_PER_LOOP = 12;
 
     private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
+    private static final long[] ALL_ZEROS = new long[Vector.BATCH_CAPACITY];
 
     private final GroupStore store;
     private final InputKind kind;
@@ -58,7 +59,7 @@ final class BatchAdder {
     void addBatch(Vector[] vectors, int[] groups, int rowCount) {
         boolean anyMarked = false;
         for (int i = 0; i < vectors.length; i++) {
-            words[i] = vectors[i].getWords();
+            words[i] = vectors[i].isWide() ? ALL_ZEROS : vectors[i].getWords();
             marks[i] = vectors[i].hasMarks() ? vectors[i].useMarks() : ALL_PRESENT;
             anyMarked |= vectors[i].hasMarks();
         }

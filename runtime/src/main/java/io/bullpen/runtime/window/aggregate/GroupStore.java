@@ -68,6 +68,10 @@ final class GroupStore {
         return words[group * getStride() + offset];
     }
 
+    void setWord(int group, int offset, long word) {
+        words[group * getStride() + offset] = word;
+    }
+
     /** Copies the word at {@code offset} of {@code groups[i]} to row i of {@code target}. */
     void gatherWords(int offset, int[] groups, int rowCount, Vector target) {
         long[] targetWords = target.getWords();

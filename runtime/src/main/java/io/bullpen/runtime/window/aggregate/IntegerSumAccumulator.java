@@ -56,6 +56,7 @@ final class IntegerSumAccumulator implements Accumulator {
         long previous = state[index];
         state[index] = previous + word;
         if (overflowsLong(previous, word)) {
+            reserveUpperWords();
             addToMiddle(index / store.getStride(), Long.signum(word));
         }
     }
@@ -63,11 +64,13 @@ final class IntegerSumAccumulator implements Accumulator {
     @Override
     public void addValues(Vector[] inputs, int[] groups, int rowCount) {
         Vector values = inputs[0];
-        for (int row = 0; values.isWide() && row < rowCount; row++) {
+        if (!values.isWide()) {
+            return;
+        }
+        reserveUpperWords();
+        for (int row = 0; row < rowCount; row++) {
             if (values.getMark(row) == Vector.PRESENT) {
-                addToMiddle(groups[row], values.getHighWord(row));
-                // The low word was added as a signed number.
-                addToMiddle(groups[row], values.getWords()[row] >>> 63);
+                addWide(groups[row], values.getHighWord(row), values.getWords()[row]);
             }
         }
     }
@@ -79,8 +82,8 @@ final class IntegerSumAccumulator implements Accumulator {
             long[] carries = partials[1].getWords();
             for (int row = 0; row < rowCount; row++) {
                 if (carries[row] != 0) {
-                    int index = reserveUpperWords(groups[row]);
-                    upperWords[index + 1] += carries[row];
+                    reserveUpperWords();
+                    upperWords[2 * groups[row] + 1] += carries[row];
                 }
             }
         }
@@ -133,20 +136,25 @@ final class IntegerSumAccumulator implements Accumulator {
         return (long) upperWords.length * Long.BYTES;
     }
 
+    /** Adds a carry of 0 too, because a branch on it would be unpredictable. */
+    private void addWide(int group, long high, long low) {
+        long previous = store.getWord(group, offset);
+        store.setWord(group, offset, previous + low);
+        addToMiddle(group, high);
+        // The value's low word is unsigned, so the sum decreases only if it wraps.
+        addToMiddle(group, previous + low < previous ? 1 : 0);
+    }
+
     private void addToMiddle(int group, long addend) {
-        int index = reserveUpperWords(group);
+        int index = 2 * group;
         if (overflowsLong(upperWords[index], addend)) {
             upperWords[index + 1] += Long.signum(addend);
         }
         upperWords[index] += addend;
     }
 
-    /** Returns the index of the group's middle word. May replace {@code upperWords}. */
-    private int reserveUpperWords(int group) {
-        if (!hasUpperWords(group)) {
-            upperWords = LongArrays.grow(upperWords, 2 * group + 2);
-        }
-        return 2 * group;
+    private void reserveUpperWords() {
+        upperWords = LongArrays.grow(upperWords, 2 * store.getPeakGroupCount());
     }
 
     private boolean hasUpperWords(int group) {

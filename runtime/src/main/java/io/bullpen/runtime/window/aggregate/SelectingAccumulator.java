@@ -65,11 +65,6 @@ abstract class SelectingAccumulator implements Accumulator {
     }
 
     @Override
-    public final void removeObjects(int[] groups, int groupCount) {
-        value.removeObjects(groups, groupCount);
-    }
-
-    @Override
     public final long getRetainedBytes() {
         return value.getRetainedBytes();
     }

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
@@ -10,35 +9,32 @@ import io.bullpen.data.Vector;
 import java.util.Arrays;
 
 /**
- * One value of any type per group. A string is copied, so no input dictionary is retained. One of up to seven bytes is
- * stored in the group's word, with its length in the top byte.
+ * One value of any type per group. A string is appended to a buffer, so no input dictionary is retained, and its word
+ * holds its start and length there. The strings that groups still refer to move to a new buffer from time to time.
  */
 final class StoredValue {
-    private static final int STRING_OVERHEAD_BYTES = 40;
-    private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
-    private static final long LONG_STRING = -1;
+    private static final long MIN_COMPACTION_BYTES = 1 << 14;
 
     private final TypeKind kind;
     private final boolean wide;
     private final GroupStore store;
     private final int offset;
-    private final ByteWriter shortString = new ByteWriter(0);
-    private final GroupObjects<ByteWriter> strings = new GroupObjects<>(
-            () -> new ByteWriter(0), bytes -> STRING_OVERHEAD_BYTES + (long) bytes.getArray().length);
+    private ByteWriter strings = new ByteWriter(0);
+    private long compactionBytes = MIN_COMPACTION_BYTES;
 
     /** Reserves the next word of each group for the value, and another for its high word if it can have one. */
     StoredValue(SqlType type, GroupStore store, long initialWord) {
         this.store = store;
         kind = type.kind();
         wide = canBeWide(type);
-        offset = wide ? store.reserveWords(initialWord, 0) : store.reserveWords(initialWord);
+        offset = wide ? store.reserveWords(0, 0) : store.reserveWords(isSingleWord() ? initialWord : 0);
     }
 
     static boolean canBeWide(SqlType type) {
         return type.kind() == TypeKind.DECIMAL && type.precision() > Decimals.MAX_WORD_DIGITS;
     }
 
-    /** Returns true if the first reserved word is the whole value, so that a caller may access it directly. */
+    /** Returns true if the word at {@link #getOffset} is the whole value, so that a caller may access it directly. */
     boolean isSingleWord() {
         return !wide && kind != TypeKind.VARCHAR;
     }
@@ -49,10 +45,18 @@ final class StoredValue {
 
     void storeValue(int group, Vector source, int row) {
         long word = source.getWords()[row];
-        store.getWords()[getIndex(group)] =
-                kind == TypeKind.VARCHAR ? copyString(source.getDictionary(), (int) word, group) : word;
+        if (kind == TypeKind.VARCHAR) {
+            if (strings.getLength() > compactionBytes) {
+                compactStrings();
+            }
+            StringDictionary dictionary = source.getDictionary();
+            storeString(
+                    group, dictionary.getBytes(), dictionary.getOffset((int) word), dictionary.getLength((int) word));
+            return;
+        }
+        store.setWord(group, offset, word);
         if (wide) {
-            store.getWords()[getIndex(group) + 1] = source.getHighWord(row);
+            store.setWord(group, offset + 1, source.getHighWord(row));
         }
     }
 
@@ -70,72 +74,56 @@ final class StoredValue {
             if (wide) {
                 target.setWide(row, store.getWord(groups[row], offset + 1), words[row]);
             } else {
-                ByteWriter bytes = getString(groups[row]);
-                words[row] = target.getDictionary().intern(bytes.getArray(), 0, bytes.getLength());
+                words[row] =
+                        target.getDictionary().intern(strings.getArray(), getStart(words[row]), getLength(words[row]));
             }
         }
     }
 
-    /** Returns a positive number if the row is greater than the group's value, and a negative one if it is less. */
+    /** Returns a positive number if the row's wide decimal or string is above the group's, a negative one if below. */
     int compareRow(Vector source, int row, int group) {
         long word = source.getWords()[row];
-        long stored = store.getWords()[getIndex(group)];
+        long stored = store.getWord(group, offset);
         if (wide) {
-            int byHighWord = Long.compare(source.getHighWord(row), store.getWords()[getIndex(group) + 1]);
+            int byHighWord = Long.compare(source.getHighWord(row), store.getWord(group, offset + 1));
             return byHighWord != 0 ? byHighWord : Long.compareUnsigned(word, stored);
         }
-        return switch (kind) {
-            case DOUBLE -> Double.compare(Double.longBitsToDouble(word), Double.longBitsToDouble(stored));
-            case VARCHAR -> compareString(source.getDictionary(), (int) word, getString(group));
-            default -> Long.compare(word, stored);
-        };
-    }
-
-    void removeObjects(int[] groups, int groupCount) {
-        strings.removeObjects(groups, groupCount);
-    }
-
-    long getRetainedBytes() {
-        return strings.getRetainedBytes();
-    }
-
-    private int getIndex(int group) {
-        return group * store.getStride() + offset;
-    }
-
-    /** Returns the word of {@code group} for a string, after copying a long one to the group's object. */
-    private long copyString(StringDictionary dictionary, int code, int group) {
-        int length = dictionary.getLength(code);
-        if (length < Long.BYTES) {
-            return ((long) length << LENGTH_SHIFT)
-                    | ByteReader.getPartialLong(dictionary.getBytes(), dictionary.getOffset(code), length);
-        }
-        ByteWriter bytes = strings.getOrCreateObject(group);
-        bytes.setLength(0);
-        bytes.writeBytes(dictionary.getBytes(), dictionary.getOffset(code), length);
-        return LONG_STRING;
-    }
-
-    /** Returns the bytes of the group's string, which are valid until the next call. */
-    private ByteWriter getString(int group) {
-        long word = store.getWord(group, offset);
-        if (word == LONG_STRING) {
-            return strings.getOrCreateObject(group);
-        }
-        shortString.setLength(0);
-        shortString.writeLong(word);
-        shortString.setLength((int) (word >>> LENGTH_SHIFT));
-        return shortString;
-    }
-
-    private static int compareString(StringDictionary dictionary, int code, ByteWriter stored) {
-        int start = dictionary.getOffset(code);
+        StringDictionary dictionary = source.getDictionary();
+        int start = dictionary.getOffset((int) word);
         return Arrays.compareUnsigned(
                 dictionary.getBytes(),
                 start,
-                start + dictionary.getLength(code),
-                stored.getArray(),
-                0,
-                stored.getLength());
+                start + dictionary.getLength((int) word),
+                strings.getArray(),
+                getStart(stored),
+                getStart(stored) + getLength(stored));
+    }
+
+    long getRetainedBytes() {
+        return strings.getArray().length;
+    }
+
+    private void storeString(int group, byte[] source, int start, int length) {
+        store.setWord(group, offset, length == 0 ? 0 : ((long) strings.getLength() << Integer.SIZE) | length);
+        strings.writeBytes(source, start, length);
+    }
+
+    /** The next compaction waits until the bytes appended have paid for its pass over the groups and strings. */
+    private void compactStrings() {
+        byte[] previous = strings.getArray();
+        strings = new ByteWriter();
+        for (int group = 0; group < store.getPeakGroupCount(); group++) {
+            long word = store.getWord(group, offset);
+            storeString(group, previous, getStart(word), getLength(word));
+        }
+        compactionBytes = MIN_COMPACTION_BYTES + 2L * strings.getLength() + store.getRetainedBytes() / 2;
+    }
+
+    private static int getStart(long stringWord) {
+        return (int) (stringWord >>> Integer.SIZE);
+    }
+
+    private static int getLength(long stringWord) {
+        return (int) stringWord;
     }
 }
