@@ -1,8 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.EvaluationError;
@@ -16,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -90,7 +89,10 @@ class ReferenceEquivalenceTest {
     @Test
     @EnabledIfSystemProperty(named = "firstSeed", matches = ".+", disabledReason = "takes as long as the other tests")
     void runsQueriesWithManyShortLivedKeys() throws IOException {
-        checkTradeQueries(Path.of("src/test/resources/many-keys.sql"), listSeeds().findFirst().orElseThrow(), 150_000);
+        checkTradeQueries(
+                Path.of("src/test/resources/many-keys.sql"),
+                listSeeds().findFirst().orElseThrow(),
+                150_000);
     }
 
     private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {
