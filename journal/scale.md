@@ -78,3 +78,12 @@ The last six reproduce at a2be640. The changes to the scenario below were experi
 | 2291704 | an acknowledged query is not in the catalog that the scenario read | It passes with a later check, restarts and a longer timeout. |
 | 2589686 | no statement is accepted after the faults | It passes with the same changes. |
 | 2459002 | a record is missing from the late topic | **It still fails**, with any wait. The record is unread, not lost: an empty added partition holds the watermark, and the final `ADVANCE WATERMARK` did not raise it. |
+
+## Second round: questions
+
+The grid shuffle (`shuffle.md`) cuts a worker's links from 200 to 28, and recovery reads far less. On one machine, 200
+tasks share 32 cores and their caches, so their latency says little about 200 machines.
+
+1. With the grid, do 200 one-core workers hold 2 s of latency and 2 s per checkpoint at 2M events/s?
+2. If not, which stage, node or broker call takes the time? Workers now log each stage and commit at debug level.
+3. Do a paused source and a killed worker recover in seconds?

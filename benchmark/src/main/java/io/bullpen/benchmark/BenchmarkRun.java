@@ -177,7 +177,7 @@ final class BenchmarkRun {
                 samples,
                 Optional.ofNullable(latency).flatMap(LatencyRecorder::summarizeLatency),
                 generator.getProgress().getMaxLagMillis(),
-                sampler.getCheckpoints(),
+                sampler.listCheckpointsAfter(samples.getFirst().time()),
                 sampler.getMaxSnapshotMillis(),
                 sampler.getMaxBufferedBytes(),
                 sampler.countGenerations(),

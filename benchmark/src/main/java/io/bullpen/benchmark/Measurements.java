@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -98,7 +100,11 @@ record Measurements(
     }
 
     private void addBalance(Report.Section section, SampleInterval interval) {
-        DoubleSummaryStatistics rates = interval.last().computedRowsByTask().keySet().stream()
+        Set<Sample.TaskId> tasks = interval.last().computedRowsByTask().keySet();
+        Map<Integer, Integer> lastGenerations =
+                tasks.stream().collect(Collectors.toMap(Sample.TaskId::dataflow, Sample.TaskId::generation, Math::max));
+        DoubleSummaryStatistics rates = tasks.stream()
+                .filter(task -> task.generation() == lastGenerations.getOrDefault(task.dataflow(), 0))
                 .mapToDouble(task -> interval.computeRate(sample ->
                         sample.computedRowsByTask().getOrDefault(task, 0L).doubleValue()))
                 .summaryStatistics();

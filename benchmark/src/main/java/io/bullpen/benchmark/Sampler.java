@@ -29,7 +29,7 @@ final class Sampler {
     private long maxBufferedBytes;
     private int planVersion;
 
-    record CheckpointCost(long durationMillis, long byteCount) {}
+    record CheckpointCost(Instant firstSeen, long durationMillis, long byteCount) {}
 
     Sampler(ClusterClient cluster, ClusterProcesses processes) {
         this.cluster = cluster;
@@ -61,8 +61,10 @@ final class Sampler {
         return Collections.unmodifiableList(samples);
     }
 
-    List<CheckpointCost> getCheckpoints() {
-        return List.copyOf(checkpointsByTime.values());
+    List<CheckpointCost> listCheckpointsAfter(Instant start) {
+        return checkpointsByTime.values().stream()
+                .filter(checkpoint -> checkpoint.firstSeen().isAfter(start))
+                .toList();
     }
 
     long getMaxSnapshotMillis() {
@@ -127,9 +129,12 @@ final class Sampler {
             maxSnapshotMillis = Math.max(maxSnapshotMillis, row.getLong("max_snapshot_millis"));
             String checkpointTime = row.getString("checkpoint_time");
             if (checkpointTime != null) {
-                checkpointsByTime.put(
+                checkpointsByTime.putIfAbsent(
                         checkpointTime,
-                        new CheckpointCost(row.getLong("checkpoint_duration_millis"), row.getLong("checkpoint_bytes")));
+                        new CheckpointCost(
+                                Instant.now(),
+                                row.getLong("checkpoint_duration_millis"),
+                                row.getLong("checkpoint_bytes")));
             }
         });
         maxBufferedBytes = Math.max(maxBufferedBytes, bufferedBytes.sum());

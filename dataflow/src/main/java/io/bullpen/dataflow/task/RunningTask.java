@@ -19,6 +19,7 @@ final class RunningTask {
     private final CheckpointCollector checkpoints;
     private final @Nullable Sequencer sequencer;
     private final ProgressReporter reporter;
+    private final StateMonitor stateMonitor;
     private long creditedStep;
     private long announcedStep;
     private int rowBudget;
@@ -36,6 +37,7 @@ final class RunningTask {
                         ? sequencer::onProgress
                         : progress -> context.sendMessage(
                                 context.grid().getParent(context.id().index()), progress));
+        stateMonitor = new StateMonitor(context);
         rowBudget = RowBudget.getInitialRows(context.getSettings());
     }
 
@@ -89,11 +91,12 @@ final class RunningTask {
     }
 
     TaskStatus sampleStatus() {
+        runner.measureState(stateMonitor);
         Map<TaskMetric, Long> metrics = new EnumMap<>(context.metrics());
         metrics.put(TaskMetric.BUFFERED_BYTES, reader.getBuffer().getBufferedBytes());
         metrics.put(TaskMetric.SPILLED_BYTES, reader.getBuffer().getSpilledBytes());
         metrics.put(TaskMetric.UNCOMMITTED_BYTES, sink.getUncommittedBytes());
-        metrics.put(TaskMetric.STATE_BYTES, runner.getStateBytes());
+        metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
         TaskId id = context.id();
         return new TaskStatus(
                 id.dataflowId(),
@@ -104,7 +107,7 @@ final class RunningTask {
                 sink.copyCommittedRowCounts(),
                 metrics,
                 checkpoints.getLastComplete(),
-                runner.sampleDiagnostics());
+                stateMonitor.getDiagnostics());
     }
 
     private void onProgress() {

@@ -90,15 +90,8 @@ final class StepRunner {
         return graphs.findGraph().map(graph -> graph.profileQuery(queryId)).orElse(Map.of());
     }
 
-    long getStateBytes() {
-        return graphs.findGraph().map(TaskGraph::getRetainedBytes).orElse(0L);
-    }
-
-    QueryDiagnostics sampleDiagnostics() {
-        return graphs.findGraph()
-                .map(graph -> QueryDiagnostics.inspectGraph(
-                        graph, catalog, context.getSettings().maxQueryStateBytes()))
-                .orElse(QueryDiagnostics.EMPTY);
+    void measureState(StateMonitor monitor) {
+        graphs.findGraph().ifPresent(graph -> monitor.measureIfDue(graph, catalog));
     }
 
     /** The input includes this task's own part, so its step is pending, and has just run the preceding stage. */

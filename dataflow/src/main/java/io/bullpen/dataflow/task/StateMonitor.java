@@ -1,0 +1,42 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.dataflow.graph.TaskGraph;
+
+/**
+ * Measures the state of a task's graph. That visits every pane of every operator, so the interval between two
+ * measurements grows with their cost.
+ */
+final class StateMonitor {
+    private static final int INTERVAL_TO_COST_RATIO = 250;
+    private static final int MAX_INTERVAL_MILLIS = 5000;
+
+    private final TaskContext context;
+    private long dueMillis = Long.MIN_VALUE;
+    private long stateBytes;
+    private QueryDiagnostics diagnostics = QueryDiagnostics.EMPTY;
+
+    StateMonitor(TaskContext context) {
+        this.context = context;
+    }
+
+    void measureIfDue(TaskGraph graph, Catalog catalog) {
+        long startMillis = context.scope().getElapsedMillis();
+        if (startMillis < dueMillis) {
+            return;
+        }
+        stateBytes = graph.getRetainedBytes();
+        diagnostics = QueryDiagnostics.inspectGraph(
+                graph, catalog, context.getSettings().maxQueryStateBytes());
+        long costMillis = context.scope().getElapsedMillis() - startMillis;
+        dueMillis = startMillis + Math.min(INTERVAL_TO_COST_RATIO * costMillis, MAX_INTERVAL_MILLIS);
+    }
+
+    long getStateBytes() {
+        return stateBytes;
+    }
+
+    QueryDiagnostics getDiagnostics() {
+        return diagnostics;
+    }
+}
