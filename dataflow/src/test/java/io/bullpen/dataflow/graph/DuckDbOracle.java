@@ -32,9 +32,13 @@ import org.duckdb.DuckDBConnection;
 final class DuckDbOracle implements AutoCloseable {
     private static final double DOUBLE_TOLERANCE = 1e-9;
 
-    /** DuckDB divides decimals as doubles, so exact quotients are computed from integers. */
+    /**
+     * DuckDB divides decimals as doubles, so exact quotients are computed from integers. Its rewrite of a long IN list to
+     * a join can fail with an internal error.
+     */
     private static final String SETUP = """
             SET threads = 1;
+            SET disabled_optimizers = 'in_clause';
             SET autoinstall_known_extensions = false;
             CREATE MACRO to_millionths(x) AS CAST(CAST(x AS DECIMAL(28, 6)) * 1000000 AS HUGEINT);
             CREATE MACRO round_quotient(a, b) AS sign(a) * sign(b) * ((2 * abs(a) + abs(b)) // (2 * abs(b)));
