@@ -42,7 +42,7 @@ final class GraphBuilder {
     private final StageList stages;
     private final RowCounter computedRows = new RowCounter();
     private final GraphProfiler profiler = new GraphProfiler();
-    private final List<OutputBuffers> outputs = new ArrayList<>();
+    private final List<OutputBuffers> openOutputs = new ArrayList<>();
     private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
@@ -86,7 +86,7 @@ final class GraphBuilder {
                 taskCount,
                 scan,
                 stages.getStages(),
-                outputs,
+                openOutputs,
                 computedRows,
                 profiler,
                 statefulNodes,
@@ -140,7 +140,7 @@ final class GraphBuilder {
                     ? bindErrorListener(node, input, result.columns())
                     : ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()));
             SharedRecords.View shared = outputSharing.findView(node, input, result);
-            input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, shared));
+            input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared));
             return;
         }
         NodeOutput output = input.deriveOutput(node.operator());
@@ -246,7 +246,6 @@ final class GraphBuilder {
     }
 
     private OutputBuffers addBuffers(StandingQuery query, int firstOutput, int outputCount) {
-        outputs.add(new OutputBuffers(query.id(), firstOutput, outputCount));
-        return outputs.getLast();
+        return new OutputBuffers(query.id(), firstOutput, outputCount, openOutputs);
     }
 }

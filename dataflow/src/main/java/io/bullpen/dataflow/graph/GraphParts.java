@@ -19,7 +19,7 @@ record GraphParts(
         int taskCount,
         SourceScan scan,
         List<Stage> stages,
-        List<OutputBuffers> outputs,
+        List<OutputBuffers> openOutputs,
         RowCounter computedRows,
         GraphProfiler profiler,
         Map<String, StatefulNode> statefulNodes,

@@ -87,7 +87,8 @@ public final class OperatorGraph implements TaskGraph {
         stage.finishStep(step);
         List<OutputChunk> chunks = new ArrayList<>();
         // A query's errors may arise in any stage.
-        parts.outputs().forEach(output -> output.drainChunks(chunks));
+        parts.openOutputs().forEach(output -> output.drainChunks(chunks));
+        parts.openOutputs().clear();
         return new StageOutput(
                 stage.getExchanges().writeMessages(),
                 chunks,

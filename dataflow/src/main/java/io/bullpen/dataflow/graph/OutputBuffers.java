@@ -13,9 +13,12 @@ final class OutputBuffers {
     private final List<StepBuffer> buffers;
     private final ByteWriter[] writers;
     private final int[] rowCounts;
+    private final List<OutputBuffers> openOutputs;
     private boolean open;
 
-    OutputBuffers(int queryId, int firstOutput, int outputCount) {
+    /** Creates buffers that add themselves to {@code openOutputs} when they next need a {@link #drainChunks}. */
+    OutputBuffers(int queryId, int firstOutput, int outputCount, List<OutputBuffers> openOutputs) {
+        this.openOutputs = openOutputs;
         this.queryId = queryId;
         this.firstOutput = firstOutput;
         buffers = Stream.generate(StepBuffer::new).limit(outputCount).toList();
@@ -27,6 +30,7 @@ final class OutputBuffers {
     ByteWriter[] openWriters() {
         if (!open) {
             open = true;
+            openOutputs.add(this);
             Arrays.setAll(writers, index -> buffers.get(index).getWriter());
         }
         return writers;
@@ -37,9 +41,7 @@ final class OutputBuffers {
     }
 
     void drainChunks(List<TaskGraph.OutputChunk> chunks) {
-        if (!open) {
-            return;
-        }
+
         for (int index = 0; index < writers.length; index++) {
             ByteSlice records = buffers.get(index).takeBytes();
             if (rowCounts[index] > 0) {

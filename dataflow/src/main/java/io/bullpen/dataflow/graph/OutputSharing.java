@@ -1,6 +1,9 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.exchange.Router;
+import io.bullpen.formats.RowEncoder;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Call;
@@ -9,6 +12,7 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.runtime.Operator;
@@ -22,13 +26,20 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the outputs of a graph under construction that can use the same {@link SharedRecords}. */
+/** Finds the outputs of a graph under construction that can use the same encoder, router or {@link SharedRecords}. */
 final class OutputSharing {
     private final Map<String, SourceRows> filterInputsByNodeId = new HashMap<>();
     private final Map<Layout, SharedRecords> recordsByLayout = new HashMap<>();
 
     /** OVER calls that differ only in their start yield the same vector in most batches, so they have one name here. */
     private final Map<Expression, Expression> canonicalColumns = new HashMap<>();
+
+    /** Queries run one after another, so they share these objects, which then stay in the cache. */
+    private final Map<Encoding, RowEncoder> encoders = new HashMap<>();
+
+    private final Map<Routing, Router> routers = new HashMap<>();
+
+    private record Encoding(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {}
 
     private record SourceRows(ExpressionScope scope, Supplier<int[]> selectedRows) {}
 
@@ -74,7 +85,20 @@ final class OutputSharing {
                 query.plan().columns(),
                 query.format());
         return recordsByLayout
-                .computeIfAbsent(layout, _ -> new SharedRecords(plan, rows.scope()))
+                .computeIfAbsent(layout, _ -> new SharedRecords(plan, rows.scope(), getEncoder(plan)))
                 .createView(plan, rows.selectedRows());
+    }
+
+    RowEncoder getEncoder(PhysicalOperator.Output plan) {
+        var encoding = new Encoding(
+                plan.query().format(),
+                plan.query().plan().columns(),
+                plan.keys().stream().map(Expression::type).toList());
+        return encoders.computeIfAbsent(
+                encoding, _ -> RowEncoder.create(encoding.format(), encoding.columns(), encoding.keyTypes()));
+    }
+
+    Router getRouter(Routing routing) {
+        return routers.computeIfAbsent(routing, Router::new);
     }
 }

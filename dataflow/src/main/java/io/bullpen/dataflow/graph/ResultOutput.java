@@ -37,6 +37,7 @@ final class ResultOutput implements BatchConsumer {
             NodeOutput input,
             RowErrorListener errorListener,
             OutputBuffers buffers,
+            OutputSharing sharing,
             SharedRecords.@Nullable View shared) {
         this.shared = shared;
         this.buffers = buffers;
@@ -48,16 +49,9 @@ final class ResultOutput implements BatchConsumer {
         sizeLimit = new ResultSizeLimit(plan, input.getScope());
         Routing routing = chooseRouting(plan, input.getLineage());
         routingKeys = new BoundColumns(routing.keys(), input.getScope());
-        router = new Router(routing);
-        encoder = createEncoder(plan);
+        router = sharing.getRouter(routing);
+        encoder = sharing.getEncoder(plan);
         partitionBuffer = input.getScope().getBorrower().bindIndexArray();
-    }
-
-    static RowEncoder createEncoder(PhysicalOperator.Output plan) {
-        return RowEncoder.create(
-                plan.query().format(),
-                plan.query().plan().columns(),
-                plan.keys().stream().map(Expression::type).toList());
     }
 
     @Override

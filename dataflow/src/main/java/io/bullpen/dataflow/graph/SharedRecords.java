@@ -56,12 +56,12 @@ final class SharedRecords {
     }
 
     /** Creates the records of the columns of {@code plan} for the rows of {@code scope}. */
-    SharedRecords(PhysicalOperator.Output plan, ExpressionScope scope) {
+    SharedRecords(PhysicalOperator.Output plan, ExpressionScope scope, RowEncoder encoder) {
         this.scope = scope;
         keys = new BoundColumns(plan.keys(), scope);
         columns = new BoundColumns(plan.columns(), scope);
         sizeLimit = new ResultSizeLimit(plan, scope);
-        encoder = ResultOutput.createEncoder(plan);
+        this.encoder = encoder;
         buffers = scope.getBorrower().bindBuffer(Buffers.class, Buffers::new);
         errorFree = scope.cachePerBatch(this::beginBatch);
     }

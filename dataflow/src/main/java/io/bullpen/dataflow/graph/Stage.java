@@ -3,6 +3,7 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.stateless.FilterOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +22,10 @@ final class Stage {
 
     /** Adds an operator after its input, so that it finishes a step after the input has emitted its last rows. */
     void addOperator(Operator operator) {
+        // Filters are the most numerous operators, and visiting one costs a cache miss although it ignores steps.
+        if (operator instanceof FilterOperator) {
+            return;
+        }
         operators.add(operator);
         finishActions.add(operator::finishStep);
     }

@@ -67,9 +67,11 @@ final class CastKernels {
             case DOUBLE -> CastKernels::castExactToDouble;
             case DECIMAL -> fromDouble ? CastKernels::castDoubleToDecimal : CastKernels::rescaleExact;
             case INT, BIGINT, INTERVAL ->
-                fromDouble || source.scale() > 0
-                        ? NumericKernels.createRounding(0, RoundingMode.DOWN)
-                        : CastKernels::rescaleExact;
+                fromDouble
+                        ? CastKernels::truncateDouble
+                        : source.scale() > 0
+                                ? NumericKernels.createRounding(0, RoundingMode.DOWN)
+                                : CastKernels::rescaleExact;
         };
     }
 
@@ -87,6 +89,15 @@ final class CastKernels {
         Vector number = arguments[0];
         int scale = number.getType().scale();
         VectorRows.setDouble(result, row, Decimals.toDouble(number.getHighWord(row), number.getWords()[row], scale));
+    }
+
+    private static void truncateDouble(Vector[] arguments, int row, Vector result) {
+        double value = VectorRows.getDouble(arguments[0], row);
+        if (value >= -MagnitudeBounds.WORD_LIMIT && value < MagnitudeBounds.WORD_LIMIT) {
+            Decimals.storeChecked((long) value >> 63, (long) value, result, row);
+        } else {
+            VectorRows.setError(result, row, EvaluationError.OVERFLOW);
+        }
     }
 
     /** Rounds the shortest decimal text of the number, which is the value that a user sees. */

@@ -10,12 +10,11 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +28,12 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     private final boolean cachesStrings;
     private final BufferPool pool;
     private final BufferPool.Borrower borrower;
-    private final List<BatchConsumer> consumers = new ArrayList<>();
-    private final Map<Expression, ColumnReader> readers = new HashMap<>();
-    private final Map<Expression, DoubleSupplier> magnitudeBounds = new HashMap<>();
+
+    private final Map<Expression, ScopeColumn> columns = new HashMap<>();
+
     private final Map<Expression, DistinctStrings> distinctStrings = new HashMap<>();
     private final Map<Expression, PredicateGroup> openGroups = new HashMap<>();
+    private BatchConsumer[] consumers = {};
     private long batchNumber;
     private int rowCount;
 
@@ -66,7 +66,8 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     }
 
     public void addConsumer(BatchConsumer consumer) {
-        consumers.add(consumer);
+        consumers = Arrays.copyOf(consumers, consumers.length + 1);
+        consumers[consumers.length - 1] = consumer;
     }
 
     @Override
@@ -81,13 +82,17 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
 
     @Override
     public ColumnReader bind(Expression expression) {
+        return bindColumn(expression);
+    }
+
+    ScopeColumn bindColumn(Expression expression) {
         // Creating a reader binds its arguments, which computeIfAbsent does not allow.
-        ColumnReader reader = readers.get(expression);
-        if (reader == null) {
-            reader = cachePerBatch(createReader(expression, borrower)::read)::get;
-            readers.put(expression, reader);
+        ScopeColumn column = columns.get(expression);
+        if (column == null) {
+            column = new ScopeColumn(this, createReader(expression, borrower));
+            columns.put(expression, column);
         }
-        return reader;
+        return column;
     }
 
     /** Returns the distinct values of a VARCHAR expression. */
@@ -100,8 +105,8 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     /** Returns a selector of the rows for which {@code predicate} is TRUE. */
     public RowSelector bindPredicate(Expression predicate, RowErrorListener errorListener) {
         BufferPool.Borrower conditionBorrower = pool.createBorrower();
-        RowSelector selector =
-                new PredicateSelector(createReader(predicate, conditionBorrower), conditionBorrower, errorListener);
+        RowSelector selector = new PredicateSelector(
+                createReader(predicate, conditionBorrower), conditionBorrower, pool, errorListener);
         ColumnReference column = findOnlyStringColumn(predicate);
         if (column == null) {
             return selector;
@@ -114,11 +119,8 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
         return group.addPredicate(predicate, selector);
     }
 
-    /** Returns an upper bound of the absolute values of {@code expression} in the current batch. */
-    DoubleSupplier bindMagnitudeBound(Expression expression) {
-        ColumnReader reader = bind(expression);
-        return magnitudeBounds.computeIfAbsent(
-                expression, _ -> cachePerBatch(() -> MagnitudeBounds.computeBound(reader.read(), rowCount))::get);
+    long getBatchNumber() {
+        return batchNumber;
     }
 
     public int getRowCount() {

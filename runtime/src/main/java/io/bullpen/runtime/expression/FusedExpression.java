@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class FusedExpression implements ColumnReader {
     private final ExpressionScope scope;
     private final Fusion.Program program;
+    private final OverflowCheck overflowCheck = new OverflowCheck();
     private final BoundColumns inputs;
     private final long[][] inputWords;
     private final ColumnReader fallback;
@@ -21,7 +22,7 @@ final class FusedExpression implements ColumnReader {
     FusedExpression(ExpressionScope scope, Call call, ColumnReader fallback, Supplier<Vector> resultSupplier) {
         this.scope = scope;
         this.fallback = fallback;
-        program = Fusion.translate(scope, call);
+        program = Fusion.translate(scope, overflowCheck, call);
         inputs = new BoundColumns(program.inputs(), scope);
         inputWords = new long[program.inputs().size()][];
         this.resultSupplier = resultSupplier;
@@ -36,7 +37,7 @@ final class FusedExpression implements ColumnReader {
             }
             inputWords[i] = columns[i].getWords();
         }
-        if (Double.isNaN(program.bound().getAsDouble())) {
+        if (!overflowCheck.isSafe(program.bound())) {
             return fallback.read();
         }
         if (loop == null) {

@@ -26,6 +26,7 @@ final class Fusion {
     private static final double EXACT_DOUBLE_LIMIT = 0x1p53;
 
     private final ExpressionScope scope;
+    private final OverflowCheck overflowCheck;
     private final List<Expression> inputs = new ArrayList<>();
     private final LongArrayList parameters = new LongArrayList();
     private boolean strict = true;
@@ -39,13 +40,14 @@ final class Fusion {
      */
     record Program(Shape shape, List<Expression> inputs, long[] parameters, DoubleSupplier bound, boolean strict) {}
 
-    private Fusion(ExpressionScope scope) {
+    private Fusion(ExpressionScope scope, OverflowCheck overflowCheck) {
+        this.overflowCheck = overflowCheck;
         this.scope = scope;
     }
 
     /** Translates a call for which {@link #isFusible} is true. */
-    static Program translate(ExpressionScope scope, Call call) {
-        Fusion fusion = new Fusion(scope);
+    static Program translate(ExpressionScope scope, OverflowCheck overflowCheck, Call call) {
+        Fusion fusion = new Fusion(scope, overflowCheck);
         Term root = fusion.translateExpression(call);
         return new Program(root.shape(), fusion.inputs, fusion.parameters.toLongArray(), root.bound(), fusion.strict);
     }
@@ -86,7 +88,8 @@ final class Fusion {
         if (!inputs.contains(expression)) {
             inputs.add(expression);
         }
-        return new Term(new Shape.Input(inputs.indexOf(expression)), scope.bindMagnitudeBound(expression));
+        return new Term(
+                new Shape.Input(inputs.indexOf(expression)), overflowCheck.bindInput(scope.bindColumn(expression)));
     }
 
     private Term translateCall(Call call) {

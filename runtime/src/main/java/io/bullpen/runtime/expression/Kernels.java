@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
@@ -23,8 +24,13 @@ final class Kernels {
             case SIGN -> NumericKernels.createSign();
             case FLOOR -> NumericKernels.createIntegerRounding(call.type(), Math::floor, RoundingMode.FLOOR);
             case CEIL -> NumericKernels.createIntegerRounding(call.type(), Math::ceil, RoundingMode.CEILING);
-            case ROUND ->
-                NumericKernels.createRounding(Long.parseLong(getLiteralText(rest.getFirst())), RoundingMode.HALF_UP);
+            case ROUND -> {
+                long digitCount = Long.parseLong(getLiteralText(rest.getFirst()));
+                yield call.type().kind() == TypeKind.DECIMAL
+                                && digitCount == call.type().scale()
+                        ? CastKernels.createCast(first.type(), call.type())
+                        : NumericKernels.createRounding(digitCount, RoundingMode.HALF_UP);
+            }
             case SQRT -> NumericKernels.createDoubleFunction(StrictMath::sqrt);
             case EXP -> NumericKernels.createDoubleFunction(StrictMath::exp);
             case LN -> NumericKernels.createDoubleFunction(StrictMath::log);

@@ -3,7 +3,7 @@ package io.bullpen.runtime.expression;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.Supplier;
 
 /** Selects the TRUE rows of a BOOLEAN column, and reports its errors. */
 final class PredicateSelector implements RowSelector {
@@ -12,10 +12,14 @@ final class PredicateSelector implements RowSelector {
     private final ColumnReader predicate;
     private final BufferPool.Borrower borrower;
     private final RowErrorListener errorListener;
-    private int[] rows = {};
+    private final BufferPool.Borrower rowBorrower;
+    private final Supplier<int[]> rowBuffer;
 
     /** Creates a selector that returns the buffers of {@code borrower} as soon as it has read {@code predicate}. */
-    PredicateSelector(ColumnReader predicate, BufferPool.Borrower borrower, RowErrorListener errorListener) {
+    PredicateSelector(
+            ColumnReader predicate, BufferPool.Borrower borrower, BufferPool pool, RowErrorListener errorListener) {
+        rowBorrower = pool.createBorrower();
+        rowBuffer = rowBorrower.bindIndexArray();
         this.borrower = borrower;
         this.predicate = predicate;
         this.errorListener = errorListener;
@@ -24,12 +28,17 @@ final class PredicateSelector implements RowSelector {
     @Override
     public Selection selectRows(int rowCount) {
         Vector conditions = predicate.read();
-        rows = IntArrays.grow(rows, rowCount, 0);
+        int[] rows = rowBuffer.get();
         int count = conditions.hasMarks()
-                ? selectMarked(conditions, rowCount)
+                ? selectMarked(conditions, rowCount, rows)
                 : selectPlain(conditions.getWords(), rowCount, rows);
         borrower.returnBuffers();
         return new Selection(rows, count);
+    }
+
+    @Override
+    public void releaseSelection() {
+        rowBorrower.returnBuffers();
     }
 
     /** Skips blocks without a TRUE row, which are the rule for an alert. Has no branch per row. */
@@ -55,7 +64,7 @@ final class PredicateSelector implements RowSelector {
         return count;
     }
 
-    private int selectMarked(Vector conditions, int rowCount) {
+    private int selectMarked(Vector conditions, int rowCount, int[] rows) {
         long[] words = conditions.getWords();
         byte[] marks = conditions.useMarks();
         int count = 0;

@@ -9,6 +9,9 @@ public interface RowSelector {
     /** Returns the selected rows of the current batch. It is called exactly once per batch. */
     Selection selectRows(int rowCount);
 
+    /** Lets other selectors reuse the array of the last selection while it is in the cache. The call is optional. */
+    default void releaseSelection() {}
+
     /**
      * The first {@code count} elements of {@code rows} are ascending row indexes. They are unspecified if every row of
      * the batch is selected.

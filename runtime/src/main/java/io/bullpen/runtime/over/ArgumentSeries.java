@@ -3,6 +3,7 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
@@ -135,7 +136,8 @@ final class ArgumentSeries {
 
     /** Returns true if the dictionary has grown enough to amortize a {@link #createCompactCopy}. */
     boolean needsCompaction() {
-        return values.getDictionaryBytes() > compactionBytes + values.history.getRetainedBytes();
+        return values.type.kind() == TypeKind.VARCHAR
+                && values.getDictionaryBytes() > compactionBytes + values.history.getRetainedBytes();
     }
 
     /** Returns an equivalent series without the strings that have left every frame, which replaces this one. */

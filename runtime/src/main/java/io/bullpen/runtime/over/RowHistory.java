@@ -30,15 +30,18 @@ final class RowHistory {
     private final RingPool pool;
     private final Supplier<BlockAddresses> blockAddresses;
     private final Supplier<Vector> laneBuffer;
-
-    /** For each value that {@link #requestValues} has listed, the address before it and the address after it. */
-    private int[] requestedAddresses = {};
+    private final Supplier<Requests> requestBuffer;
 
     private int requestedCount;
 
     private PrefixLane[] activeLanes = {};
 
     private long maxMagnitude;
+
+    private static final class Requests {
+        /** For each value that {@link #requestValues} has listed, the address before it and the address after it. */
+        int[] addressPairs = {};
+    }
 
     RowHistory(KeyRuns runs, int maxSize) {
         this.runs = runs;
@@ -50,6 +53,7 @@ final class RowHistory {
         highWords.widenEntries(rings);
         pool = new RingPool(maxSize + 1);
         blockAddresses = runs.borrower.bindBuffer(BlockAddresses.class, BlockAddresses::new);
+        requestBuffer = runs.borrower.bindBuffer(Requests.class, Requests::new);
         laneBuffer = runs.borrower.bindVector(SqlType.BIGINT);
     }
 
@@ -126,14 +130,15 @@ final class RowHistory {
     int requestValues(int keyId, int distance, int count) {
         int firstRow = requestedCount;
         requestedCount += count;
-        requestedAddresses = IntArrays.grow(requestedAddresses, 2 * requestedCount);
+        Requests requests = requestBuffer.get();
+        int[] addressPairs = requests.addressPairs = IntArrays.grow(requests.addressPairs, 2 * requestedCount);
         int capacity = rings.getCapacity(keyId);
         int lastAddress = rings.getFirstAddress(keyId) + capacity - 1;
         int address = rings.getAddress(keyId, distance);
         for (int row = firstRow; row < requestedCount; row++) {
-            requestedAddresses[2 * row] = address;
-            address += address == lastAddress ? 1 - capacity : 1;
-            requestedAddresses[2 * row + 1] = address;
+            addressPairs[2 * row] = address;
+            address += 1 - (capacity & ((lastAddress - address - 1) >> 31));
+            addressPairs[2 * row + 1] = address;
         }
         return firstRow;
     }
@@ -145,7 +150,7 @@ final class RowHistory {
         target.reset(count);
         long[] values = target.getWords();
         if (words.isActive()) {
-            words.loadWords(requestedAddresses, count, values);
+            words.loadWords(requestBuffer.get().addressPairs, count, values);
         }
         if (nulls.isActive()) {
             long[] laneWords = loadLaneWords(nulls, count);
@@ -249,7 +254,7 @@ final class RowHistory {
 
     private long[] loadLaneWords(PrefixLane lane, int count) {
         long[] laneWords = borrowWords(count);
-        lane.loadWords(requestedAddresses, count, laneWords);
+        lane.loadWords(requestBuffer.get().addressPairs, count, laneWords);
         return laneWords;
     }
 

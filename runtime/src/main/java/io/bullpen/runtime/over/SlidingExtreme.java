@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.runtime.expression.VectorRows;
@@ -10,6 +11,7 @@ final class SlidingExtreme extends FrameAccumulator {
 
     private final ArgumentValues values;
     private final int direction;
+    private final TypeKind kind;
 
     /** Pairs of a high and a low word in {@code [head, tail)}, oldest and most extreme first. */
     private long[] deque = new long[2 * VALUE_WORDS];
@@ -19,6 +21,7 @@ final class SlidingExtreme extends FrameAccumulator {
 
     SlidingExtreme(AggregateFunction function, ArgumentValues values) {
         this.values = values;
+        kind = values.type.kind();
         direction = function == AggregateFunction.MAX ? 1 : -1;
     }
 
@@ -30,11 +33,7 @@ final class SlidingExtreme extends FrameAccumulator {
             head += deque[head] == high && deque[head + 1] == low ? VALUE_WORDS : 0;
             return;
         }
-        while (tail > head
-                && direction
-                                * VectorRows.compareValues(
-                                        source, row, values.wrapValue(deque[tail - 2], deque[tail - 1]), 0)
-                        > 0) {
+        while (tail > head && direction * compareWithLast(source, row, high, low) > 0) {
             tail -= VALUE_WORDS;
         }
         if (tail == deque.length) {
@@ -56,6 +55,16 @@ final class SlidingExtreme extends FrameAccumulator {
     @Override
     long getRetainedBytes() {
         return OBJECT_BYTES + (long) deque.length * Long.BYTES;
+    }
+
+    private int compareWithLast(Vector source, int row, long high, long low) {
+        long lastHigh = deque[tail - 2];
+        long lastLow = deque[tail - 1];
+        if (kind == TypeKind.VARCHAR || (kind == TypeKind.DOUBLE && low < 0)) {
+            return VectorRows.compareValues(source, row, values.wrapValue(lastHigh, lastLow), 0);
+        }
+        // All other values are ordered like their words.
+        return high == lastHigh ? Long.compareUnsigned(low, lastLow) : Long.compare(high, lastHigh);
     }
 
     /** Leaves at least half of the array free, so the cost per value is constant. */

@@ -11,12 +11,14 @@ import java.util.Arrays;
  *
  * <p>It is a fixed-point number in base 2^32 that stores only the range of digits that its terms have touched: about
  * five for values of similar magnitude. A digit occupies a long, so an addition defers its carries.
+ *
+ * <p>A sum of doubles has no digits for as long as two doubles, which hold about 106 bits, represent it exactly.
  */
 public final class ExactSum {
     private static final int DIGIT_BITS = 32;
     private static final long DIGIT_MASK = (1L << DIGIT_BITS) - 1;
     private static final int FRACTION_BITS = Double.PRECISION - 1;
-    private static final int MAX_DEFERRED_ADDITIONS = 1 << 29;
+    private static final int MAX_DEFERRED_ADDITIONS = 1 << 27;
     private static final int OVERHEAD_BYTES = 40;
     private static final long[] NO_DIGITS = {};
 
@@ -26,8 +28,21 @@ public final class ExactSum {
     private int firstDigit;
     private int deferredAdditions;
 
+    /** While there are no digits: the rounded sum, and the sum of its rounding errors. Otherwise both are 0. */
+    private double high;
+
+    private double low;
+
     public void add(double value) {
-        addScaled(getSignificand(value), getUnitExponent(value));
+        if (digits.length == 0) {
+            double error = computeRoundingError(high, value);
+            if (computeRoundingError(low, error) == 0) {
+                high += value;
+                low += error;
+                return;
+            }
+        }
+        addToDigits(value);
     }
 
     public void subtract(double value) {
@@ -49,28 +64,27 @@ public final class ExactSum {
         if (significand == 0) {
             return;
         }
-        int digit = Math.floorDiv(exponent, DIGIT_BITS);
-        if (digit < firstDigit || digit + 3 > firstDigit + digits.length) {
-            extendRange(digit, digit + 3);
-        }
-        int index = digit - firstDigit;
+        int index = reserveDigits(Math.floorDiv(exponent, DIGIT_BITS), 3);
         int shift = exponent & (DIGIT_BITS - 1);
         long upper = significand >> (DIGIT_BITS - shift);
         digits[index] += (significand << shift) & DIGIT_MASK;
         digits[index + 1] += upper & DIGIT_MASK;
         digits[index + 2] += upper >> DIGIT_BITS;
-        if (++deferredAdditions == MAX_DEFERRED_ADDITIONS) {
-            propagateCarries();
-        }
+        countAddition();
     }
 
     public void clear() {
         Arrays.fill(digits, 0);
+        high = 0;
+        low = 0;
         deferredAdditions = 0;
     }
 
     /** Returns the nearest double, with ties to even. It is infinite if the sum is beyond the range of a double. */
     public double roundToDouble() {
+        if (digits.length == 0) {
+            return high + low;
+        }
         propagateCarries();
         int index = digits.length;
         long leading = index == 0 ? 0 : digits[--index];
@@ -95,6 +109,7 @@ public final class ExactSum {
     }
 
     public BigDecimal toBigDecimal() {
+        moveDoublesToDigits();
         BigInteger integer = BigInteger.ZERO;
         for (int i = digits.length - 1; i >= 0; i--) {
             integer = integer.shiftLeft(DIGIT_BITS).add(BigInteger.valueOf(digits[i]));
@@ -107,6 +122,14 @@ public final class ExactSum {
 
     /** Writes the index of the first digit, the digit count and the digits, as varints. */
     public void writeTo(ByteWriter target) {
+        if (high != 0 || low != 0) {
+            // This sum stays in its faster form.
+            ExactSum copy = new ExactSum();
+            copy.addToDigits(high);
+            copy.addToDigits(low);
+            copy.writeTo(target);
+            return;
+        }
         propagateCarries();
         target.writeVarint(firstDigit);
         target.writeVarint(digits.length);
@@ -119,19 +142,22 @@ public final class ExactSum {
     public void addFrom(ByteReader source) {
         int first = source.readVarintAsInt();
         int digitCount = source.readVarintAsInt();
-        if (digitCount > 0 && (first < firstDigit || first + digitCount > firstDigit + digits.length)) {
-            extendRange(first, first + digitCount);
-        }
+        int index = digitCount == 0 ? 0 : reserveDigits(first, digitCount);
         for (int i = 0; i < digitCount; i++) {
-            digits[first - firstDigit + i] += source.readVarint();
+            digits[index + i] += source.readVarint();
         }
-        if (++deferredAdditions == MAX_DEFERRED_ADDITIONS) {
-            propagateCarries();
-        }
+        countAddition();
     }
 
     public long getRetainedBytes() {
         return OVERHEAD_BYTES + (long) digits.length * Long.BYTES;
+    }
+
+    /** Returns the exact sum minus the rounded one, by Knuth's TwoSum. After an overflow the result is not finite. */
+    public static double computeRoundingError(double left, double right) {
+        double sum = left + right;
+        double rightPart = sum - left;
+        return (left - (sum - rightPart)) + (right - rightPart);
     }
 
     /** Returns the integer m for which {@code value} is m * 2^{@link #getUnitExponent}. */
@@ -148,23 +174,63 @@ public final class ExactSum {
 
     /** Adds {@code left * right * 2^exponent}. */
     void addProduct(long left, long right, int exponent) {
-        long low = left * right;
-        addScaled(low, exponent);
-        addScaled(Math.multiplyHigh(left, right) + (low >>> 63), exponent + Long.SIZE);
+        long productLow = left * right;
+        addScaled(productLow, exponent);
+        addScaled(Math.multiplyHigh(left, right) + (productLow >>> 63), exponent + Long.SIZE);
     }
 
-    /** Adds {@code other * factor * 2^exponent}. */
-    void addMultiple(ExactSum other, long factor, int exponent) {
-        for (int i = 0; i < other.digits.length; i++) {
-            addProduct(other.digits[i], factor, exponent + (other.firstDigit + i) * DIGIT_BITS);
+    /** Adds {@code other * factor * 2^(32 * digitShift)}. */
+    void addMultiple(ExactSum other, long factor, int digitShift) {
+        other.moveDoublesToDigits();
+        // Skipping leading zeros keeps the range from growing with each addition of one sum to another.
+        int count = other.digits.length;
+        while (count > 0 && other.digits[count - 1] == 0) {
+            count--;
         }
+        if (count == 0) {
+            return;
+        }
+        int index = reserveDigits(other.firstDigit + digitShift, count + 3);
+        // A product covers four digits, so the three upper ones are carried in variables.
+        long next = 0;
+        long second = 0;
+        long third = 0;
+        for (int i = 0; i < count; i++) {
+            long digit = other.digits[i];
+            long productLow = digit * factor;
+            long productHigh = Math.multiplyHigh(digit, factor);
+            digits[index++] += next + (productLow & DIGIT_MASK);
+            next = second + (productLow >>> DIGIT_BITS);
+            second = third + (productHigh & DIGIT_MASK);
+            third = productHigh >> DIGIT_BITS;
+        }
+        digits[index] += next;
+        digits[index + 1] += second;
+        digits[index + 2] += third;
+        countAddition();
     }
 
     void subtractSquare(ExactSum other) {
+        other.moveDoublesToDigits();
         for (int i = 0; i < other.digits.length; i++) {
             if (other.digits[i] != 0) {
-                addMultiple(other, -other.digits[i], (other.firstDigit + i) * DIGIT_BITS);
+                addMultiple(other, -other.digits[i], other.firstDigit + i);
             }
+        }
+    }
+
+    /** Returns the index of the digit {@code startDigit}, after making room for {@code count} digits from there. */
+    private int reserveDigits(int startDigit, int count) {
+        if (startDigit < firstDigit || startDigit + count > firstDigit + digits.length) {
+            extendRange(startDigit, startDigit + count);
+        }
+        return startDigit - firstDigit;
+    }
+
+    /** An addition changes a digit by less than 2^34. */
+    private void countAddition() {
+        if (++deferredAdditions == MAX_DEFERRED_ADDITIONS) {
+            propagateCarries();
         }
     }
 
@@ -191,5 +257,19 @@ public final class ExactSum {
         System.arraycopy(digits, 0, extended, firstDigit - first, digits.length);
         digits = extended;
         firstDigit = first;
+        moveDoublesToDigits();
+    }
+
+    private void addToDigits(double value) {
+        addScaled(getSignificand(value), getUnitExponent(value));
+    }
+
+    private void moveDoublesToDigits() {
+        double movedHigh = high;
+        double movedLow = low;
+        high = 0;
+        low = 0;
+        addToDigits(movedHigh);
+        addToDigits(movedLow);
     }
 }

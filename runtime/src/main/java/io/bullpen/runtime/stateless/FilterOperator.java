@@ -63,5 +63,6 @@ public final class FilterOperator implements Operator {
             downstream.acceptBatch(selection.count());
             borrower.returnBuffers();
         }
+        selector.releaseSelection();
     }
 }

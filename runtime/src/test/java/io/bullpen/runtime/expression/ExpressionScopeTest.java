@@ -138,9 +138,9 @@ class ExpressionScopeTest {
 
     @Test
     void sharesGeneratedCodeAmongColumnsAndLiterals() {
-        Shape first = Fusion.translate(scope, buildThreshold(findColumn(SqlType.BIGINT), 100))
+        Shape first = Fusion.translate(scope, new OverflowCheck(), buildThreshold(findColumn(SqlType.BIGINT), 100))
                 .shape();
-        Shape second = Fusion.translate(scope, buildThreshold(findColumn(SqlType.INT), 7))
+        Shape second = Fusion.translate(scope, new OverflowCheck(), buildThreshold(findColumn(SqlType.INT), 7))
                 .shape();
         assertThat(LoopGenerator.getLoop(first)).isSameAs(LoopGenerator.getLoop(second));
     }

@@ -59,8 +59,8 @@ final class DoubleSumAccumulator implements Accumulator {
         double value = Double.longBitsToDouble(word);
         double high = Double.longBitsToDouble(state[index]);
         double low = Double.longBitsToDouble(state[index + 1]);
-        double highError = computeRoundingError(high, value);
-        double lowError = computeRoundingError(low, highError);
+        double highError = ExactSum.computeRoundingError(high, value);
+        double lowError = ExactSum.computeRoundingError(low, highError);
         if (lowError != 0) {
             boolean overflow = !Double.isFinite(lowError);
             residues.objects.getOrCreateObject(index / store.getStride()).add(overflow ? value : lowError);
@@ -122,13 +122,6 @@ final class DoubleSumAccumulator implements Accumulator {
         sum.add(high);
         sum.add(low);
         return sum.roundToDouble();
-    }
-
-    /** Returns the exact sum minus the rounded one, by Knuth's TwoSum. After an overflow the result is not finite. */
-    private static double computeRoundingError(double left, double right) {
-        double sum = left + right;
-        double rightPart = sum - left;
-        return (left - (sum - rightPart)) + (right - rightPart);
     }
 
     private static final class Residues extends ObjectAccumulator<ExactSum> {
