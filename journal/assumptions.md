@@ -27,7 +27,7 @@ values so that segments closed quickly. Then broker 0 returned and was elected. 
 
 One hour narrows the fault and does not remove it, so `docs/kafka.md` has the procedure. Of that procedure, only the
 abort was tried, through the admin client. The scan time with an hour of markers is not measured. The complete fix is a
-position topic without compaction, truncated at each checkpoint. It was not built.
+position topic without compaction, truncated at each checkpoint. It was built later; see `kafka-client.md`.
 
 ## A compacted source could change results
 

@@ -59,12 +59,69 @@ All have 302 initial queries at 1,000 trades/s, with up to six clusters at once 
 The rate is low because the partitions, not the trades, set the cost: each broker used about one core. Ten pauses of a
 flapping worker caused 8 generations, and a worker that ran 20% of the time caused none.
 
+A later run of seed 11, with 9 faults on a busy machine, kept guarantees 1 to 4, had a p99 of 2,779 ms, and stalled for
+35.9 s after a broker was cut off. `kafka-client.md` has the work on such stalls.
+
+## Why latency failed
+
+The suspects were holds, graph rebuilds and topic creation. The audit got a timeline with each second's highest latency,
+and the cluster got 8 cores of its own and the default compiler. The **unchanged** engine then passed at ten times the
+rate, with a maximum of 1,726 ms. So the earlier failures most likely came from shared cores and the C1-only JVMs; the two
+were not separated.
+
+The guess about rebuilds was wrong: in a 20 s profile, a worker spent 0.46 s on all of its rebuilds, for about 14 changes.
+Its compiler threads used 2.6 s. Latency was 0.5 to 1.7 s in the first half minute, and 0.3 to 0.8 s after 90 s, with or
+without a statement. Each broker used a core, 11% of it in `searchForOffsetFromPosition`, because the bundled index
+interval of 64 KB made every fetch scan many small batches. It is Kafka's 4 KB again.
+
+The feed had never split a key or left a partition idle. It now has a moving symbol with half of the trades, and there is
+an `idle-partition` fault. For that, the audit dates a watermark advance by its catalog record.
+
+| Seed | Trades/s | Faults | Guarantees 1 to 4 | Between faults: p50, p99, maximum in ms |
+| ---: | ---: | ---: | --- | --- |
+| 21 | 20,000 | 32 | **1, 2 and 3 failed** | 239, 1,078, **2,097** |
+| 22 | 10,000 | 32 | kept | 230, 1,434, **2,599** |
+| 23, after the fixes below | 20,000 | 32 | kept | 252, 722, 1,104 |
+| 24, the same; only link faults and kills | 20,000 | 18 | kept | 423, 1,333, 1,772 |
+
+In seed 22, a worker returned from its exclusion after a link fault. The previous generation had lived 4 s, less than a
+checkpoint interval, so all tasks replayed at least 7 s. Seed 21's maximum was not located. Tasks are now added right
+after a checkpoint. The same sequence is the maximum of seed 24, in JVMs that had run for 25 s.
+
+A restarted worker spent 0.8 s of its first steps on planning and building graphs, so it now builds one when it starts.
+With both changes its return stalls output for 1.2 to 3.3 s, against 2.1 to 3.9 s. They were not measured apart.
+
+## Kafka committed half of a transaction
+
+After `kill-cluster` in seed 21, one task's last step appeared twice: 1,494 rows in the counting query. The first suspects
+were that day's changes, the truncated position topic and the explicit addition of partitions.
+
+The history has each record's write time and arrival time. The task's last transaction had arrived in 25 partitions,
+8 s before any coordinator of ours ran, and two markers followed it there. In the task's other partitions the same
+transaction was aborted. So two Kafka transaction coordinators had decided it differently.
+
+The broker logs show how. After a crash of the whole quorum, the new controller considers every broker alive for one
+session timeout, and each broker publishes that metadata before it has registered. The broker that was killed first thus
+became coordinator again for a moment. A coordinator loads its log up to the end and not the high watermark, so it
+completes a commit that was never replicated. That this log held such a commit is inferred; the data was deleted.
+
+An experiment with stock clients paused two brokers, sent a commit to the third, and killed all. It showed the stale
+coordinator loading the transaction and queueing its markers, but **did not reproduce** the partial commit: the 7 results
+that were read were all or nothing, as were 7 with the fix. It exposed a second defect. The coordinator logged that
+partitions without a leader were "likely deleted", and skipped their markers.
+
+| Option | Finding |
+| --- | --- |
+| Write the position last, and let recovery commit a transaction that has one | One more round trip per commit, and the transaction timeout would still abort. Not built |
+| Start the broker role only after its old registration is fenced | Kept. The first metadata is then from after the fence, and a restart of the quorum takes 10 s instead of 8 s |
+| Report a leaderless partition to the coordinator as having an unknown leader | Kept. Its test in `BrokerFailureTest` had not ended after 55 s without this, and passes with it |
+
+Seven kills of the whole cluster have passed since. That alone is weak evidence, because such kills also passed before.
+
 ## Open
 
-- The latency failure is not diagnosed. The run used only the C1 compiler, had a statement that changes the plan every
-  5 s on average, and used the slow consumer described above. A shorter run on 6 cores also failed, with 2,655 ms.
-- One killed broker stalled the per-trade query for 4.5 s, but some results were delayed until 30.7 s.
-- With a broker cut off from the others, one run on 2 cores answered no statement for 42 s. Topic creation still uses the
-  admin client, which may ask that broker.
-- A worker that reaches no broker is noticed only by its catalog lag, after 10 s.
-- A broken link between two workers costs two link timeouts, because the first failure excludes nobody.
+- Stock Kafka still has both defects, and a coordinator that fails right after taking over can still cause the first.
+- Adding a worker whose JVM is new can delay results by more than 2 s. The audit counts that as part of the fault, unless
+  the worker was excluded for longer than its restart took.
+- A restart of all nodes takes about 30 s on 8 cores: 14 s for the brokers, 7 s more for the coordinators, and 3 s for the
+  old lease.

@@ -67,3 +67,66 @@ same command fell to 0.3-0.5 s after the first 7 s.
   this kind between a checkpoint and a recovery goes unnoticed.
 - A test with three brokers once did not end within 400 s. The likely cause, reproduced separately: the last broker
   to stop waits for a controlled shutdown that no quorum can grant. Test clusters now stop without one.
+
+## Busy brokers and failed brokers
+
+At 200 workers, four generations in a row failed on fetch timeouts of one broker. Reading the recovery path found three
+loads. Their sizes are calculated, and no run has measured them apart.
+
+| load | size at 200 tasks | change |
+| --- | --- | --- |
+| Each state file was read with fetches of 8 MB, which also return the files that follow it | 200 tasks x 2 predecessors x 6 files: up to 19 GB | a fetch has the size of its file |
+| Every new session asked the first bootstrap server for metadata | about 3,000 connections to one broker | a random server |
+| The coordinator read an hour of markers in the position topic | up to 280 MB | truncation, below |
+
+One timeout of 5 s had two jobs. It was too short for a busy broker, which then received each request again, and too long
+for a silent one. A smaller fetch after each timeout would have helped only reads. Instead, a request now waits 10, 20
+and 40 s, and a process whose request takes 1.5 s asks all brokers for their member lists. When the others omit the
+broker, the request ends at once. The admin client knows nothing of this, so fencing and the creation, description and
+deletion of topics moved to the same connections.
+
+The bundled brokers still had Kafka's `controller.socket.timeout.ms` of 30 s. That fits the stalls of 31 and 36 s, which
+were not reproduced. It is now 3 s, and no broker fault has since stalled output for more than 11.6 s.
+
+One run of each build, side by side on 8 cores each at 10,000 trades/s, in seconds of stall and until caught up:
+
+| fault | before | after |
+| --- | --- | --- |
+| broker cut off from the others | 9.7, 14.6, and a new generation | 4.1, 4.4 |
+| broker killed | 3.7, 3.8 | 4.1, 4.2 |
+| worker cut off from the brokers | 11.9, 12.3 | 5.1, 5.5 |
+
+The last row comes from a shorter catalog timeout. The heartbeat also says whether the catalog is readable, because an
+unchanged catalog shows no lag. A broken link now excludes a worker at its first failure: 3.5 to 4.5 s instead of 8.2 to 8.6 s.
+
+## Round trips
+
+| operation | sequential requests of the client | sequential replicated writes |
+| --- | --- | --- |
+| open a writer | 4: two version exchanges, a lookup, `InitProducerId` | 1 |
+| commit to B leaders, before | 2, and one more per further round of batches | B additions, the records, the decision; then markers and completion before the next commit |
+| the same, now | 3 | 1 addition, and the same four |
+
+With version 2 of the transaction protocol, each leader adds its partitions itself. The coordinator allows one change of
+a transaction at a time, so the leaders retry against each other. The client now first adds all partitions with the older
+request, and the leaders find nothing to write. Seven brokers on 16 cores, 7 partitions per commit, three alternating
+rounds of 3 s while the brokers were still warming up:
+
+| | leaders add | client adds |
+| --- | --- | --- |
+| 1 writer, median commit in ms | 35.5, 28.7, 27.5 | 16.4, 14.2, 13.2 |
+| 20 writers, median commit in ms | 139, 64.5, 59.0 | 60.6, 44.0, 33.8 |
+
+The epoch overflow test passes on this path with three brokers, in 454 s. Fencing 400 IDs takes 32 to 46 ms on eight
+connections per broker, against 227 to 288 ms with the admin client. Not built: two alternating transactional IDs per
+writer, which would hide the last two writes but save a busy broker no work.
+
+## The position topic is truncated
+
+Compaction forced a choice between reading old markers and losing one that an offline replica needs. Now the leader
+commits a copy of each key's latest record and deletes what it has read, whenever the topic exceeds about 50 offsets per
+key. A replica that has missed a deleted marker is below the start of the log, so it discards its log and its open
+transactions. A slow test confirms that with three brokers.
+
+Deleting up to each checkpoint without copies would be simpler, but a task that commits nothing for a while keeps its only
+record there. A copy can follow a newer original in the log, so an original always wins.
