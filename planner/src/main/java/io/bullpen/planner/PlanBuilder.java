@@ -39,7 +39,7 @@ final class PlanBuilder {
         PlanBuilder builder = new PlanBuilder();
         List<Remainder> remainders = queries.stream()
                 .sorted(Comparator.comparingInt(StandingQuery::id))
-                .map(query -> new Remainder(scan, QueryNormalizer.normalizeQuery(choices.applyTo(query))))
+                .map(query -> new Remainder(scan, SegmentCache.getSegments(choices.applyTo(query))))
                 .toList();
         while (!remainders.isEmpty()) {
             remainders = builder.addNextSegments(remainders);

@@ -5,22 +5,16 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 
 /** Reduces running queries to a few with the same shareable operators, so that costing stays fast beside thousands. */
 final class RepresentativeQueries {
     /** Two differently filtered consumers show whether an exchange carries all rows. */
     private static final int QUERIES_PER_EXCHANGE = 2;
-
-    /** Normalizing every running query for each new one would take longer than all the costing. */
-    private static final Map<StandingQuery, FirstOperator> FIRST_OPERATORS =
-            Collections.synchronizedMap(new WeakHashMap<>());
 
     /** A query's first keyed operator, and the number of conditions that follow it. */
     private record FirstOperator(Object identity, Segment.Input input, int laterConditionCount) {}
@@ -65,10 +59,6 @@ final class RepresentativeQueries {
                 .toList();
     }
 
-    private static FirstOperator getFirstOperator(StandingQuery query) {
-        return FIRST_OPERATORS.computeIfAbsent(query, RepresentativeQueries::findFirstOperator);
-    }
-
     /** Prefers few later conditions, because such a query is the most likely to need every key of its operator. */
     private static Collection<Entry> listDistinctEntries(List<StandingQuery> queries) {
         Map<List<Object>, Entry> entries = new LinkedHashMap<>();
@@ -80,8 +70,8 @@ final class RepresentativeQueries {
         return entries.values();
     }
 
-    private static FirstOperator findFirstOperator(StandingQuery query) {
-        List<Segment> segments = QueryNormalizer.normalizeQuery(query);
+    private static FirstOperator getFirstOperator(StandingQuery query) {
+        List<Segment> segments = SegmentCache.getSegments(query);
         Object identity = switch (segments.getFirst()) {
             case Segment.Aggregate aggregate -> aggregate.stateId();
             case Segment.Over over -> over.stateId();

@@ -36,8 +36,7 @@ final class StrategyChooser {
 
     StrategyChooser(LogicalPlan plan, PlanningContext context) {
         this.plan = plan;
-        segment = QueryNormalizer.normalizeQuery(createCandidate(plan, Strategy.KEY))
-                .getFirst();
+        segment = SegmentCache.getSegments(createCandidate(plan, Strategy.KEY)).getFirst();
         // Only a window can change its strategy when the rate changes.
         this.context = segment instanceof Segment.Aggregate ? context : context.toPeakRate();
     }
@@ -49,7 +48,7 @@ final class StrategyChooser {
 
     /** Returns the routing of the first keyed operator under {@code partitioning}. */
     Routing deriveRouting(Partitioning partitioning) {
-        return QueryNormalizer.normalizeQuery(createCandidate(partitioning))
+        return SegmentCache.getSegments(createCandidate(partitioning))
                 .getFirst()
                 .input()
                 .placement();

@@ -60,7 +60,7 @@ public final class StrategyReviser {
     /** Returns the routing of {@code query} if KEY and TWO_PHASE both apply to it, and it has one of them. */
     private static Optional<Routing> findSwitchableRouting(StandingQuery query) {
         return query.strategy() != Strategy.SINGLE
-                        && QueryNormalizer.normalizeQuery(query).getFirst() instanceof Segment.Aggregate aggregate
+                        && SegmentCache.getSegments(query).getFirst() instanceof Segment.Aggregate aggregate
                         && !aggregate.input().keys().isEmpty()
                 ? Optional.of(aggregate.input().placement())
                 : Optional.empty();
