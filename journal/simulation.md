@@ -53,11 +53,30 @@ one more request.
 
 After that fix, at `a2be640`, 60,494 seeds passed and 6 failed. None of the six has a wrong or repeated row.
 
-| Seeds | Report | Finding |
-| --- | --- | --- |
-| 2069033, 2109837, 2371468 | the audit misses a side-output record | They pass if the audit reads 3.5 s later. It appears to see a checkpoint before the delayed marker of an earlier commit. |
-| 2291704 | an acknowledged query is not current | It passes if the check runs 3.5 s later. The transient state is not identified. |
-| 2459002 | a late record is missing | An empty partition joined after the final watermark advance and holds the table, so the reader has not reached that record. |
-| 2589686 | no statement is accepted within 120 s | All nodes are up, and catch-up dataflows are still being created and merged. It passes with longer waits. |
+The first diagnosis only showed that five of them pass with longer waits. Printing each statement and catalog transaction
+with its simulated time gave the causes. Each fix was compiled alone ahead of the failing build, so that the seed stayed
+the same up to the fix's first effect.
 
-The scenario and the audit are unchanged, so these six remain failures.
+| Seeds | Report | Cause | Fix |
+| --- | --- | --- | --- |
+| 2459002 | a late record is missing | Engine. A partition was added shortly before the final advance and recorded 0.3 s after it, at the dataflow's older position. It was empty, so it held the table. | The statement adds unrecorded partitions itself, and no partition joins below an advance of all others. |
+| 2589686 | no statement succeeds within 120 s | Engine. A query that reads history held each dataflow in turn, to learn that it was too far ahead. With markers of up to 3 s, such a statement took 11 to 35 s, and six were queued. | It omits dataflows whose reported position is past its start. |
+| 2069033, 2109837, 2371468 | the audit misses a side-output record | Check. The simulated store stopped at a transaction whose marker was delayed. A scan of Kafka waits for it. | The simulated audit waits for the transactions that are open when it starts. |
+| 2291704 | an acknowledged query is not current | Check. The catalog read began at 60.37 s and returned at 62.21 s, and the query was acknowledged at 60.42 s. | The read is repeated if an acknowledgement arrives during it. |
+
+We had assumed that `bullpen audit` shares the false report of the three seeds. It does not, but reading it showed another
+race: it read the catalog before the checkpoints, and so classified records without an advance recorded between the two.
+Each engine fix, and this one, has a directed test that fails without it.
+
+Seed 2589686 was the tail of a distribution, so one passing run would prove little. We forced its conditions in every
+seed: 13 statements, an idle timeout, and slow markers throughout. In 1,299 seeds the final statement then took at most
+70 s. With up to 27 statements and 19 faults, it took at most 110 s in 1,751 seeds. Idle advances, merges and suspensions
+take more than half of the catalog transactions in those runs, because each waits for its own hold. Combining them under
+one hold was not tried.
+
+## Checking the mutations
+
+The replay-watermark mutation, once the hardest to detect, failed both of its first seeds. It also reset the record
+counts that checkpoints had gained since. It now keeps them, and the script prints each first failure. Two mutations were
+added: side-output positions are not restored, and a commit with an unknown outcome is retried. All 15 were detected
+within 60 seeds each.

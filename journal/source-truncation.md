@@ -1,0 +1,21 @@
+# Detecting a truncated source
+
+An unclean leader election, or a power loss on a broker that does not sync, removes the end of a partition. Producers
+then fill the same offsets with other records. A running reader noticed, because it sends the leader epoch of its last
+batch with each fetch. A new generation had only offsets. In a directed test it continued without an error, although
+the records below its replay offset were no longer those that it had read.
+
+| Option | Detects | Cost | Outcome |
+| --- | --- | --- | --- |
+| An epoch with each replay offset | Truncations below the checkpoint | None | Rejected. Output is committed ahead of the checkpoint, and a truncation takes the newest records. |
+| A hash of the last record read | Also a restored disk that repeats an epoch | Work per record, because a cursor does not know its last one | Rejected |
+| A digest of the rows below each committed position | Every change that affects a result | Work per row; cannot name the partition | Rejected |
+| Every reader's position in every writer's commit | Every truncation that affects output | Partitions x tasks per step | Rejected |
+| A task's own positions in its commits | All but the records read since that task's last commit | One fetch at a task's start | Chosen |
+
+Only the last was built, and none was timed. A task without output used to commit nothing, so it now commits its position
+once per checkpoint. The broker does the comparison: a fetch at the stored offset with the stored epoch reports divergence.
+`BrokerFailureTest` shows that on a real broker whose segment file is cut, and `StorageFaultTest` shows the failed query.
+
+One gap remains. Task A reads a record, task B commits its result, and A fails before its own next commit. If only such
+records are then truncated, the result stays committed without its input.
