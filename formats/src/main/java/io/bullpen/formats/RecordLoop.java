@@ -11,6 +11,9 @@ interface RecordLoop {
     /**
      * Appends the rows {@code rows[first]} to {@code rows[end - 1]}, each to {@code targets[partitions[row]]}, or to
      * the first target if {@code partitions} is null. No record has more than {@code maxBytes}.
+     *
+     * @param prefixes null for a loop over whole records
+     * @param prefixRows the prefix of each row, for a loop over suffixes
      */
     void appendRecords(
             FieldWriter[] writers,
@@ -19,5 +22,7 @@ interface RecordLoop {
             int end,
             int @Nullable [] partitions,
             ByteWriter[] targets,
-            int maxBytes);
+            int maxBytes,
+            @Nullable RecordPrefixes prefixes,
+            int @Nullable [] prefixRows);
 }

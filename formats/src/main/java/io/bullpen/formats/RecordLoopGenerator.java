@@ -40,6 +40,7 @@ final class RecordLoopGenerator {
 
     private static final ClassDesc FRAMING = ClassDesc.of(RecordFraming.class.getName());
     private static final ClassDesc TARGET = ClassDesc.of(ByteWriter.class.getName());
+    private static final ClassDesc PREFIXES = ClassDesc.of(RecordPrefixes.class.getName());
     private static final ClassDesc BYTES = CD_byte.arrayType();
 
     private static final int WRITERS_SLOT = 1;
@@ -49,6 +50,8 @@ final class RecordLoopGenerator {
     private static final int PARTITIONS_SLOT = 5;
     private static final int TARGETS_SLOT = 6;
     private static final int MAX_BYTES_SLOT = 7;
+    private static final int PREFIXES_SLOT = 8;
+    private static final int PREFIX_ROWS_SLOT = 9;
 
     private final CodeBuilder code;
     private final Shape shape;
@@ -59,8 +62,15 @@ final class RecordLoopGenerator {
     private final int valueStartSlot;
     private final int[] writerSlots;
 
+    /** What a loop writes: a whole record, one of {@link RecordPrefixes}, or a record that starts with one of those. */
+    enum Part {
+        RECORD,
+        PREFIX,
+        SUFFIX
+    }
+
     /** What distinguishes the code of one loop. The first {@code keyCount} of {@code fields} form the key. */
-    private record Shape(List<Field> fields, int keyCount, DataFormat format) {}
+    private record Shape(Part part, List<Field> fields, int keyCount, DataFormat format) {}
 
     private record Field(ClassDesc writerClass, TypeKind kind) {}
 
@@ -77,11 +87,11 @@ final class RecordLoopGenerator {
                 .toArray();
     }
 
-    static RecordLoop getLoop(FieldWriter[] writers, int keyCount, DataFormat format) {
+    static RecordLoop getLoop(Part part, FieldWriter[] writers, int keyCount, DataFormat format) {
         List<Field> fields = Arrays.stream(writers)
                 .map(writer -> new Field(ClassDesc.of(writer.getClass().getName()), writer.type.kind()))
                 .toList();
-        return LOOPS.getInstance(new Shape(fields, keyCount, format));
+        return LOOPS.getInstance(new Shape(part, fields, keyCount, format));
     }
 
     private void emitLoop() {
@@ -94,7 +104,11 @@ final class RecordLoopGenerator {
         code.iload(FIRST_SLOT).iload(END_SLOT).if_icmpge(end);
         code.aload(ROWS_SLOT).iload(FIRST_SLOT).iaload().istore(rowSlot);
         emitTarget();
-        emitKey();
+        if (shape.part() == Part.SUFFIX) {
+            emitPrefixCopy();
+        } else {
+            emitKey();
+        }
         emitValue();
         code.iinc(FIRST_SLOT, 1).goto_(start);
         code.labelBinding(end).return_();
@@ -122,16 +136,29 @@ final class RecordLoopGenerator {
         code.dup().istore(indexSlot).istore(valueStartSlot);
     }
 
+    private void emitPrefixCopy() {
+        int prefixRowSlot = code.allocateLocal(INT);
+        code.aload(PREFIX_ROWS_SLOT).iload(rowSlot).iaload().istore(prefixRowSlot);
+        code.aload(PREFIXES_SLOT).aload(targetSlot).iload(prefixRowSlot);
+        code.invokevirtual(PREFIXES, "getValueStart", MethodTypeDesc.of(CD_int, TARGET, CD_int));
+        code.istore(valueStartSlot);
+        code.aload(PREFIXES_SLOT).aload(targetSlot).aload(bytesSlot).iload(prefixRowSlot);
+        code.invokevirtual(PREFIXES, "copyPrefix", MethodTypeDesc.of(CD_int, TARGET, BYTES, CD_int));
+        code.istore(indexSlot);
+    }
+
     private void emitValue() {
         IntStream.range(shape.keyCount(), writerSlots.length).forEach(this::emitField);
-        code.aload(targetSlot).aload(bytesSlot).iload(valueStartSlot).iload(indexSlot);
-        emitFraming(
-                shape.format() == DataFormat.JSON ? "finishJsonRecord" : "finishRecord",
-                CD_void,
-                TARGET,
-                BYTES,
-                CD_int,
-                CD_int);
+        if (shape.part() == Part.PREFIX) {
+            code.aload(PREFIXES_SLOT).aload(targetSlot).aload(bytesSlot);
+            code.iload(valueStartSlot).iload(indexSlot).iload(rowSlot);
+            code.invokevirtual(
+                    PREFIXES, "finishPrefix", MethodTypeDesc.of(CD_void, TARGET, BYTES, CD_int, CD_int, CD_int));
+        } else {
+            String finish = shape.format() == DataFormat.JSON ? "finishJsonRecord" : "finishRecord";
+            code.aload(targetSlot).aload(bytesSlot).iload(valueStartSlot).iload(indexSlot);
+            emitFraming(finish, CD_void, TARGET, BYTES, CD_int, CD_int);
+        }
     }
 
     private void emitField(int fieldIndex) {

@@ -4,7 +4,10 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.formats.RecordLoopGenerator.Part;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.runtime.expression.RowSelector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -12,23 +15,49 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends result rows to byte buffers in the {@link io.bullpen.data.EncodedRecords} layout. Selected rows must hold no
- * evaluation error, and NULL only in nullable columns. An instance belongs to one thread.
+ * evaluation error, and NULL only in nullable columns. An instance and those that it creates belong to one thread.
  */
 public final class RowEncoder {
     /** The writers of the keys, and then those of the columns. */
     private final FieldWriter[] writers;
 
-    private final RecordLoop loop;
+    private final int keyCount;
+    private final DataFormat format;
+    private final FieldRange allFields;
+    private final Vector[] fields;
+
+    /** Encodes the keys and the leading columns of all rows of a batch. */
+    @FunctionalInterface
+    public interface PrefixEncoder {
+        /** Replaces the contents of {@code prefixes}. {@code fields} has the keys, and then the leading columns. */
+        void encodePrefixes(Vector[] fields, int rowCount, RecordPrefixes prefixes);
+    }
+
+    /** Encodes the columns that follow those of a {@link PrefixEncoder}. */
+    @FunctionalInterface
+    public interface SuffixEncoder {
+        /** Is {@link #encodeRows} for all rows of {@code columns}, of which row i follows the prefix {@code prefixRows[i]}. */
+        void completePrefixes(
+                RecordPrefixes prefixes,
+                int[] prefixRows,
+                Vector[] columns,
+                int rowCount,
+                int @Nullable [] partitions,
+                ByteWriter[] targets);
+    }
 
     private RowEncoder(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
+        this.format = format;
+        keyCount = keyTypes.size();
         Stream<FieldWriter> keyWriters =
-                IntStream.range(0, keyTypes.size()).mapToObj(i -> TextFieldWriter.ofKeyPart(keyTypes.get(i), i));
+                IntStream.range(0, keyCount).mapToObj(i -> TextFieldWriter.ofKeyPart(keyTypes.get(i), i));
         Stream<FieldWriter> columnWriters = IntStream.range(0, columns.size()).mapToObj(i -> switch (format) {
             case AVRO -> new AvroFieldWriter(columns.get(i));
             case JSON -> TextFieldWriter.ofJsonMember(columns.get(i), i);
         });
         writers = Stream.concat(keyWriters, columnWriters).toArray(FieldWriter[]::new);
-        loop = RecordLoopGenerator.getLoop(writers, keyTypes.size(), format);
+        fields = new Vector[writers.length];
+        allFields = selectFields(Part.RECORD, 0, writers.length);
     }
 
     public static RowEncoder create(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
@@ -46,14 +75,68 @@ public final class RowEncoder {
      */
     public void encodeRows(
             Vector[] keys, Vector[] columns, int[] rows, int count, int @Nullable [] partitions, ByteWriter[] targets) {
-        for (int first = 0; first < count; first += FieldWriter.CHUNK_ROWS) {
-            int end = Math.min(count, first + FieldWriter.CHUNK_ROWS);
-            int maxBytes = RecordFraming.MAX_BYTES;
-            for (int i = 0; i < writers.length; i++) {
-                maxBytes +=
-                        writers[i].beginChunk(i < keys.length ? keys[i] : columns[i - keys.length], rows, first, end);
+        System.arraycopy(keys, 0, fields, 0, keyCount);
+        System.arraycopy(columns, 0, fields, keyCount, fields.length - keyCount);
+        allFields.encodeRows(fields, rows, count, partitions, targets, null, null);
+    }
+
+    public PrefixEncoder createPrefixEncoder(int leadingColumnCount) {
+        FieldRange range = selectFields(Part.PREFIX, 0, keyCount + leadingColumnCount);
+        return (leadingFields, rowCount, prefixes) -> {
+            prefixes.beginBatch();
+            prefixes.finishBatch(range.encodeRows(
+                    leadingFields,
+                    RowSelector.Selection.listAllRows(),
+                    rowCount,
+                    null,
+                    prefixes.targets,
+                    prefixes,
+                    null));
+        };
+    }
+
+    public SuffixEncoder createSuffixEncoder(int leadingColumnCount) {
+        FieldRange range = selectFields(Part.SUFFIX, keyCount + leadingColumnCount, writers.length);
+        return (prefixes, prefixRows, columns, rowCount, partitions, targets) -> range.encodeRows(
+                columns, RowSelector.Selection.listAllRows(), rowCount, partitions, targets, prefixes, prefixRows);
+    }
+
+    private FieldRange selectFields(Part part, int first, int end) {
+        FieldWriter[] selected = Arrays.copyOfRange(writers, first, end);
+        return new FieldRange(
+                selected, RecordLoopGenerator.getLoop(part, selected, part == Part.SUFFIX ? 0 : keyCount, format));
+    }
+
+    /** Consecutive fields of a record, with their loop. */
+    private static final class FieldRange {
+        private final FieldWriter[] writers;
+        private final RecordLoop loop;
+
+        FieldRange(FieldWriter[] writers, RecordLoop loop) {
+            this.writers = writers;
+            this.loop = loop;
+        }
+
+        /** Runs the {@link RecordLoop} in chunks, and returns a bound on the bytes of any row. */
+        int encodeRows(
+                Vector[] fields,
+                int[] rows,
+                int count,
+                int @Nullable [] partitions,
+                ByteWriter[] targets,
+                @Nullable RecordPrefixes prefixes,
+                int @Nullable [] prefixRows) {
+            int batchMaxBytes = 0;
+            for (int first = 0; first < count; first += FieldWriter.CHUNK_ROWS) {
+                int end = Math.min(count, first + FieldWriter.CHUNK_ROWS);
+                int maxBytes = RecordFraming.MAX_BYTES + (prefixes == null ? 0 : prefixes.maxBytes);
+                for (int i = 0; i < writers.length; i++) {
+                    maxBytes += writers[i].beginChunk(fields[i], rows, first, end);
+                }
+                loop.appendRecords(writers, rows, first, end, partitions, targets, maxBytes, prefixes, prefixRows);
+                batchMaxBytes = Math.max(batchMaxBytes, maxBytes);
             }
-            loop.appendRecords(writers, rows, first, end, partitions, targets, maxBytes);
+            return batchMaxBytes;
         }
     }
 }

@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
@@ -56,6 +57,45 @@ class RowEncoderTest {
                         .as("seed %d", seed)
                         .isEqualTo(expected[i].toSlice().copyBytes());
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void completesPrefixesToTheSameBytesAsWholeRecords(DataFormat format) {
+        for (int seed = 0; seed < 100; seed++) {
+            RandomRows rows = new RandomRows(seed);
+            Vector[] vectors = RandomRows.createVectors(rows.columns, ROW_COUNT);
+            for (int row = 0; row < ROW_COUNT; row++) {
+                Object[] values = rows.drawRow();
+                for (int i = 0; i < values.length; i++) {
+                    vectors[i].setObject(row, values[i]);
+                }
+            }
+            Vector[] keys = Arrays.copyOf(vectors, rows.random.nextInt(2));
+            int leadingCount = 1 + rows.random.nextInt(vectors.length);
+            int[] selected = rows.random.ints(ROW_COUNT, 0, ROW_COUNT).toArray();
+            RowEncoder encoder = RowEncoder.create(
+                    format,
+                    rows.columns,
+                    Arrays.stream(keys).map(Vector::getType).toList());
+            ByteWriter expected = new ByteWriter();
+            encoder.encodeRows(keys, vectors, selected, ROW_COUNT, expected);
+
+            RecordPrefixes prefixes = new RecordPrefixes();
+            Vector[] leading = Stream.concat(Arrays.stream(keys), Arrays.stream(vectors, 0, leadingCount))
+                    .toArray(Vector[]::new);
+            encoder.createPrefixEncoder(leadingCount).encodePrefixes(leading, ROW_COUNT, prefixes);
+            Vector[] suffix = RandomRows.createVectors(rows.columns.subList(leadingCount, vectors.length), ROW_COUNT);
+            for (int i = 0; i < suffix.length; i++) {
+                suffix[i].gather(vectors[leadingCount + i], selected, ROW_COUNT);
+            }
+            ByteWriter[] actual = {new ByteWriter(0)};
+            encoder.createSuffixEncoder(leadingCount)
+                    .completePrefixes(prefixes, selected, suffix, ROW_COUNT, null, actual);
+            assertThat(actual[0].toSlice().copyBytes())
+                    .as("seed %d", seed)
+                    .isEqualTo(expected.toSlice().copyBytes());
         }
     }
 

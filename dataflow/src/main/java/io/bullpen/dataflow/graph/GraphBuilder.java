@@ -139,7 +139,7 @@ final class GraphBuilder {
             RowErrorListener listener = ResultSizeLimit.listStrings(result).isEmpty()
                     ? bindErrorListener(node, input, result.columns())
                     : ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()));
-            SharedRecords.View shared = outputSharing.findView(node, input, result);
+            SharedPrefixes.View shared = outputSharing.findView(node, input, result);
             input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared));
             return;
         }
@@ -147,7 +147,7 @@ final class GraphBuilder {
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         profiler.addNode(node, output, operator::getRetainedBytes);
-        outputSharing.addOperator(node, input, operator);
+        outputSharing.addOperator(node, input, operator, output);
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path.appendOperator(operator));
         if (node.operator() instanceof PhysicalOperator.Exchange exchange) {

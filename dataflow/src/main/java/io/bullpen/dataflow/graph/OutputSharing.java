@@ -4,35 +4,30 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.AggregateFunction;
-import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.Expressions;
-import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.stateless.FilterOperator;
+import io.bullpen.runtime.stateless.LookupJoinOperator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the outputs of a graph under construction that can use the same encoder, router or {@link SharedRecords}. */
+/** Finds the outputs of a graph under construction that can use the same encoder, router or {@link SharedPrefixes}. */
 final class OutputSharing {
-    private final Map<String, SourceRows> filterInputsByNodeId = new HashMap<>();
-    private final Map<Layout, SharedRecords> recordsByLayout = new HashMap<>();
-
-    /** OVER calls that differ only in their start yield the same vector in most batches, so they have one name here. */
-    private final Map<Expression, Expression> canonicalColumns = new HashMap<>();
+    private final Map<String, Origin> originsByNodeId = new HashMap<>();
+    private final Map<Layout, SharedPrefixes> prefixesByLayout = new HashMap<>();
 
     /** Queries run one after another, so they share these objects, which then stay in the cache. */
     private final Map<Encoding, RowEncoder> encoders = new HashMap<>();
@@ -41,9 +36,29 @@ final class OutputSharing {
 
     private record Encoding(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {}
 
-    private record SourceRows(ExpressionScope scope, Supplier<int[]> selectedRows) {}
+    /**
+     * The batch of which a node's batch is a subset.
+     *
+     * @param rows supplies the index in {@code scope} of each of the node's rows; null if the node has all of them
+     * @param addedColumns the names of the node's columns that do not come from {@code scope}
+     */
+    private record Origin(ExpressionScope scope, @Nullable Supplier<int[]> rows, List<String> addedColumns) {
+        Origin addColumns(Stream<String> names) {
+            return new Origin(
+                    scope, rows, Stream.concat(addedColumns.stream(), names).toList());
+        }
 
-    /** Everything that determines the bytes of a row of {@code scope}. */
+        Origin selectRows(Supplier<int[]> selection, ExpressionScope selectedScope) {
+            return new Origin(
+                    scope, rows == null ? selection : composeSelections(rows, selection, selectedScope), addedColumns);
+        }
+
+        boolean providesColumn(Expression expression) {
+            return expression instanceof ColumnReference column && !addedColumns.contains(column.name());
+        }
+    }
+
+    /** Everything that determines the prefix of a row of {@code scope}. */
     private record Layout(
             ExpressionScope scope,
             List<Expression> keys,
@@ -51,42 +66,42 @@ final class OutputSharing {
             List<Column> schema,
             DataFormat format) {}
 
-    private record Computation(
-            AggregateFunction function, @Nullable Expression argument, Frame frame) {}
-
     /** Takes note of a node, before any of its consumers. */
-    void addOperator(PhysicalNode node, NodeOutput input, Operator operator) {
+    void addOperator(PhysicalNode node, NodeOutput input, Operator operator, NodeOutput output) {
+        Origin origin = getInputOrigin(node, input);
         if (operator instanceof FilterOperator filter) {
-            filterInputsByNodeId.put(node.id(), new SourceRows(input.getScope(), filter::getSelectedRows));
-        } else if (node.operator() instanceof PhysicalOperator.Over over) {
-            Map<Computation, Expression> firstColumns = new HashMap<>();
-            for (PhysicalOperator.StartedCall started : over.calls()) {
-                AggregateCall call = started.call().aggregate();
-                var computation = new Computation(
-                        call.function(), call.argument(), started.call().frame());
-                canonicalColumns.put(
-                        call.toReference(), firstColumns.computeIfAbsent(computation, _ -> call.toReference()));
-            }
+            originsByNodeId.put(node.id(), origin.selectRows(filter::getSelectedRows, output.getScope()));
+        } else if (operator instanceof LookupJoinOperator join
+                && node.operator() instanceof PhysicalOperator.LookupJoin plan) {
+            Origin matched = origin.selectRows(join::getSelectedRows, output.getScope());
+            originsByNodeId.put(node.id(), matched.addColumns(plan.columnNames().stream()));
+        } else if (operator instanceof OverOperator over
+                && over.preservesBatches()
+                && node.operator() instanceof PhysicalOperator.Over plan) {
+            Stream<String> names = plan.calls().stream()
+                    .map(started -> started.call().aggregate().name());
+            originsByNodeId.put(node.id(), origin.addColumns(names));
         }
     }
 
-    /** Returns null if {@code plan} computes a column, which would then be evaluated for rows that no query selects. */
-    SharedRecords.@Nullable View findView(PhysicalNode node, NodeOutput input, PhysicalOperator.Output plan) {
-        if (Stream.concat(plan.keys().stream(), plan.columns().stream()).anyMatch(Call.class::isInstance)) {
+    /** Returns null if the key or the first column of {@code plan} is computed after the origin of its rows. */
+    SharedPrefixes.@Nullable View findView(PhysicalNode node, NodeOutput input, PhysicalOperator.Output plan) {
+        Origin origin = getInputOrigin(node, input);
+        int columnCount =
+                (int) plan.columns().stream().takeWhile(origin::providesColumn).count();
+        if (columnCount == 0 || !plan.keys().stream().allMatch(origin::providesColumn)) {
             return null;
         }
-        SourceRows rows = filterInputsByNodeId.getOrDefault(
-                node.inputId(), new SourceRows(input.getScope(), RowSelector.Selection::listAllRows));
-        StandingQuery query = plan.query();
         var layout = new Layout(
-                rows.scope(),
+                origin.scope(),
                 plan.keys(),
-                Expressions.substituteAll(plan.columns(), canonicalColumns),
-                query.plan().columns(),
-                query.format());
-        return recordsByLayout
-                .computeIfAbsent(layout, _ -> new SharedRecords(plan, rows.scope(), getEncoder(plan)))
-                .createView(plan, rows.selectedRows());
+                plan.columns().subList(0, columnCount),
+                plan.query().plan().columns().subList(0, columnCount),
+                plan.query().format());
+        SharedPrefixes prefixes = prefixesByLayout.computeIfAbsent(
+                layout, _ -> new SharedPrefixes(plan, columnCount, origin.scope(), getEncoder(plan)));
+        Supplier<int[]> rows = Objects.requireNonNullElse(origin.rows(), RowSelector.Selection::listAllRows);
+        return prefixes.new View(plan, input.getScope(), getEncoder(plan), rows);
     }
 
     RowEncoder getEncoder(PhysicalOperator.Output plan) {
@@ -100,5 +115,23 @@ final class OutputSharing {
 
     Router getRouter(Routing routing) {
         return routers.computeIfAbsent(routing, Router::new);
+    }
+
+    private Origin getInputOrigin(PhysicalNode node, NodeOutput input) {
+        return originsByNodeId.getOrDefault(node.inputId(), new Origin(input.getScope(), null, List.of()));
+    }
+
+    private static Supplier<int[]> composeSelections(
+            Supplier<int[]> first, Supplier<int[]> second, ExpressionScope selectedScope) {
+        Supplier<int[]> buffer = selectedScope.getBorrower().bindIndexArray();
+        return selectedScope.cachePerBatch(() -> {
+            int[] firstRows = first.get();
+            int[] secondRows = second.get();
+            int[] composed = buffer.get();
+            for (int row = 0; row < selectedScope.getRowCount(); row++) {
+                composed[row] = firstRows[secondRows[row]];
+            }
+            return composed;
+        });
     }
 }

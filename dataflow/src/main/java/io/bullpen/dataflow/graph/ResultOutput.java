@@ -29,7 +29,7 @@ final class ResultOutput implements BatchConsumer {
     private final Router router;
     private final RowEncoder encoder;
     private final OutputBuffers buffers;
-    private final SharedRecords.@Nullable View shared;
+    private final SharedPrefixes.@Nullable View shared;
     private final Supplier<int[]> partitionBuffer;
 
     ResultOutput(
@@ -38,7 +38,7 @@ final class ResultOutput implements BatchConsumer {
             RowErrorListener errorListener,
             OutputBuffers buffers,
             OutputSharing sharing,
-            SharedRecords.@Nullable View shared) {
+            SharedPrefixes.@Nullable View shared) {
         this.shared = shared;
         this.buffers = buffers;
         this.errorListener = errorListener;
@@ -57,7 +57,7 @@ final class ResultOutput implements BatchConsumer {
     @Override
     public void acceptBatch(int rowCount) {
         ByteWriter[] writers = buffers.openWriters();
-        if (shared != null && shared.isUsable()) {
+        if (shared != null && shared.tryBeginBatch(rowCount)) {
             int[] partitions = assignPartitions(RowSelector.Selection.listAllRows(), rowCount, rowCount);
             shared.appendRecords(rowCount, partitions, writers);
             return;

@@ -46,6 +46,11 @@ public final class OverOperator implements StatefulOperator {
         state = new OverState(plan, binder);
     }
 
+    /** Returns true if each input batch is passed on, with the same rows, before {@link #acceptBatch} returns. */
+    public boolean preservesBatches() {
+        return stepBuffer == null;
+    }
+
     OverState getState() {
         return state;
     }

@@ -2,6 +2,7 @@ package io.bullpen.runtime.over;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -28,6 +29,7 @@ final class RowHistory {
     private final PrefixLane highWords;
     private final int maxSize;
     private final RingPool pool;
+    private final IntArrayList growingRuns = new IntArrayList();
     private final Supplier<BlockAddresses> blockAddresses;
     private final Supplier<Vector> laneBuffer;
     private final Supplier<Requests> requestBuffer;
@@ -62,12 +64,7 @@ final class RowHistory {
         if (maxSize == 0) {
             return;
         }
-        for (int run = 0; run < runs.runCount; run++) {
-            int size = computeNextSize(run);
-            if (size >= rings.getCapacity(runs.runKeyIds[run])) {
-                growRing(runs.runKeyIds[run], pool.roundCapacity(size + 1));
-            }
-        }
+        growRings();
         blockAddresses.get().describeBlock(runs, rings);
         if (values != null) {
             stageWords(values);
@@ -167,6 +164,14 @@ final class RowHistory {
         }
     }
 
+    /** Loads the requested values into the cache only. */
+    void prefetchRequested() {
+        for (PrefixLane lane : activeLanes) {
+            lane.loadWords(requestBuffer.get().addressPairs, requestedCount, borrowWords(requestedCount));
+        }
+        requestedCount = 0;
+    }
+
     /** Appends the staged block to the rings. */
     void appendBlock() {
         if (maxSize == 0) {
@@ -261,6 +266,21 @@ final class RowHistory {
     private long[] borrowWords(int count) {
         laneBuffer.get().reset(count);
         return laneBuffer.get().getWords();
+    }
+
+    private void growRings() {
+        growingRuns.clear();
+        for (int run = 0; run < runs.runCount; run++) {
+            if (computeNextSize(run) >= rings.getCapacity(runs.runKeyIds[run])) {
+                growingRuns.add(run);
+                requestValues(runs.runKeyIds[run], getRunSize(run), Math.min(getRunSize(run), 1));
+            }
+        }
+        prefetchRequested();
+        for (int i = 0; i < growingRuns.size(); i++) {
+            int run = growingRuns.getInt(i);
+            growRing(runs.runKeyIds[run], pool.roundCapacity(computeNextSize(run) + 1));
+        }
     }
 
     private void growRing(int keyId, int capacity) {

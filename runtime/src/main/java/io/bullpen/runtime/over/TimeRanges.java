@@ -14,7 +14,7 @@ final class TimeRanges {
     private final KeyRuns runs;
     private final RowHistory history;
     private final NavigableMap<Long, Range> rangesByLength = new TreeMap<>();
-    private final Vector loadedTimes = new Vector(SqlType.BIGINT);
+
     private int[] peerEnds = {};
 
     TimeRanges(KeyRuns runs) {
@@ -76,6 +76,7 @@ final class TimeRanges {
         for (int keyId : keyIds) {
             history.requestValues(keyId, 1, 1);
         }
+        Vector loadedTimes = new Vector(SqlType.BIGINT);
         history.loadRequested(loadedTimes);
         long[] lastTimes = loadedTimes.getWords();
         long latestTime = Arrays.stream(lastTimes, 0, keyIds.length).max().orElse(0);
@@ -161,7 +162,7 @@ final class TimeRanges {
                 int candidateCount = countCandidates(runs.runKeyIds[run]);
                 history.requestValues(runs.runKeyIds[run], candidateCount, Math.min(candidateCount, 1));
             }
-            history.loadRequested(loadedTimes);
+            history.prefetchRequested();
         }
 
         private long loadTime(long[] times, int run, int position) {

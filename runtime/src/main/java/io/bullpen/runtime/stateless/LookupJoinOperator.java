@@ -66,6 +66,11 @@ public final class LookupJoinOperator implements Operator {
         return new DroppedRows(join.table().name(), droppedCount, List.copyOf(droppedKeys));
     }
 
+    /** Returns the input index of each row of the current output batch. */
+    public int[] getSelectedRows() {
+        return filter.getSelectedRows();
+    }
+
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
         int columnIndex = join.columnNames().indexOf(column.name());
