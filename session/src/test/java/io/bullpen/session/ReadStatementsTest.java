@@ -51,6 +51,8 @@ class ReadStatementsTest extends SessionFixture {
                 .containsExactly("0", "1", "2");
         assertThat(queryRows("SELECT MAX(c) FROM (SELECT COUNT(*) AS c FROM q GROUP BY n % 7)"))
                 .containsExactly("429");
+        assertThat(queryRows("SELECT 1 FROM q HAVING COUNT(*) > 1")).containsExactly("1");
+        assertFails("SELECT n, COUNT(*) OVER (ORDER BY n) FROM q", SqlState.FEATURE_NOT_SUPPORTED, "no event time");
         assertFails("SELECT n, COUNT(*) FROM q", SqlState.GROUPING_ERROR, "\"n\" is not grouped");
         assertThatThrownBy(() -> queryRows("SELECT SUM(1 / n) FROM q")).hasMessageContaining("division by zero");
     }
@@ -81,6 +83,7 @@ class ReadStatementsTest extends SessionFixture {
             SPLIT_PART('BRK.B', '.', 1), SPLIT_PART('BRK.B', '.', 3), SPLIT_PART('a--b--c', '--', 3); BRK||c
             CONCAT_WS('--', NULL, 'a', NULL, 1), STARTS_WITH('abc', 'ab'), STRPOS('abc', 'c'); a--1|t|3
             TRUNC(-2.75), TRUNCATE(2.759, 2), TRUNC(-1299, -2), TRUNC(-2.5E0), LOG2(8), ROUND(PI(), 2); -2|2.75|-1200|-2.0|3.0|3.14
+            TRUNC(1.99999999::DECIMAL(38, 8), 8), TRUNC(1.99999999::DECIMAL(38, 8), 7); 1.99999999|1.9999999
             EXTRACT(DOW FROM DATE '2027-01-10'), DAYOFWEEK(DATE '2027-01-09'); 0|7
             DATE_FORMAT(TIMESTAMP '2027-01-08 09:30:05.25', 'dd/MM/yyyy HH:mm:ss.SSS'); 08/01/2027 09:30:05.250
             """)

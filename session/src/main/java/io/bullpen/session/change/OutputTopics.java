@@ -1,11 +1,15 @@
 package io.bullpen.session.change;
 
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.OffsetRange;
+
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.sql.Statement;
+import io.bullpen.environment.Scope;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates and deletes the topics of results and side outputs. Only {@code PURGE} deletes a topic that has records. */
 final class OutputTopics {
     private static final long UNLIMITED_RETENTION = -1;
+    private static final int MAX_DELETION_LOOKUPS = 1000;
 
     private OutputTopics() {}
 
@@ -77,7 +82,7 @@ final class OutputTopics {
             if (existing.isEmpty()) {
                 return CompletableFuture.completedFuture(null);
             }
-            return context.log().listOffsets(topic).thenCompose(offsets -> {
+            return listOffsetsIfPresent(context, topic).thenCompose(offsets -> {
                 if (offsets.stream().anyMatch(range -> range.start() < range.end())) {
                     throw new QueryException(
                             SqlState.DUPLICATE_OBJECT,
@@ -90,10 +95,25 @@ final class OutputTopics {
         });
     }
 
+    /** Brokers learn of a deletion one by one, so a topic can be described after {@code PURGE} and then be missing. */
+    private static CompletableFuture<List<OffsetRange>> listOffsetsIfPresent(ChangeContext context, String topic) {
+        return context.log().listOffsets(topic).exceptionallyCompose(failure ->
+                Scope.unwrapFailure(failure) instanceof LogException cause && cause.getReason() == LogException.Reason.DATA_MISSING
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Lets the next statement see a deletion, which Kafka acknowledges before its brokers have applied it. */
+    private static CompletableFuture<Void> awaitDeletion(ChangeContext context, String topic, int remainingLookupCount) {
+        return context.log().describeTopic(topic).thenCompose(existing -> existing.isEmpty() || remainingLookupCount == 0
+                ? CompletableFuture.allOf()
+                : awaitDeletion(context, topic, remainingLookupCount - 1));
+    }
+
     /** The empty transaction fails on a deposed leader, whose catalog may lack an object that now uses the topics. */
     private static CompletableFuture<Void> deleteTopics(ChangeContext context, List<String> topics) {
         return context.recordChanges(List.of())
                 .thenCompose(_ -> CompletableFuture.allOf(
-                        topics.stream().map(context.log()::deleteTopic).toArray(CompletableFuture<?>[]::new)));
+                        topics.stream().map(topic -> context.log().deleteTopic(topic).thenCompose(_ -> awaitDeletion(context, topic, MAX_DELETION_LOOKUPS))).toArray(CompletableFuture<?>[]::new)));
     }
 }

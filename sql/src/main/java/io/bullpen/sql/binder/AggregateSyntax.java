@@ -17,6 +17,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlSelectKeyword;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +36,13 @@ record AggregateSyntax(
         return MODIFIERS.contains(call.getKind()) || OVER_ONLY_NAMES.contains(name) || findFunction(name) != null;
     }
 
-    /** Returns true if {@code nodes} call an aggregate at any depth. It does not recurse, because a chain may be long. */
-    static boolean containsAggregate(List<SqlNode> nodes) {
-        List<@Nullable SqlNode> pending = new ArrayList<>(nodes);
+    /** Returns true if {@code select} has HAVING or selects an aggregate. It does not recurse, because a chain may be long. */
+    static boolean isAggregation(SqlSelect select) {
+        List<@Nullable SqlNode> pending = new ArrayList<>(select.getSelectList());
         while (!pending.isEmpty()) {
             switch (pending.removeLast()) {
-                case SqlCall call
-                when isAggregate(call) -> {
+                                case SqlCall call when call.getKind() == SqlKind.OVER -> {}
+                case SqlCall call when isAggregate(call) -> {
                     return true;
                 }
                 case SqlCall call -> pending.addAll(call.getOperandList());
@@ -49,7 +50,7 @@ record AggregateSyntax(
                 case null, default -> {}
             }
         }
-        return false;
+        return select.getHaving() != null;
     }
 
     static AggregateSyntax of(SqlCall modifiedCall) {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 /** The functions that are abbreviations for others. They need no kernel in the engine and no case in the reference. */
 final class DerivedFunctions {
     private static final int MAX_PADDED_LENGTH = 1_000;
+    private static final int MAX_FORMAT_LENGTH = 100;
     private static final int MAX_CONCATENATED_COUNT = 50;
 
     /** Each skipped part doubles the size of the expression. */
@@ -71,8 +72,11 @@ final class DerivedFunctions {
         // A negative power of ten has no exact DOUBLE.
         int maxDigitCount = number.type().kind() == TypeKind.DOUBLE ? 0 : SqlType.MAX_DECIMAL_PRECISION;
         int digitCount = arguments.hasValue(1) ? arguments.getIntConstant(1, -9, maxDigitCount) : 0;
-        BigDecimal unit =
-                BigDecimal.ONE.movePointLeft(Math.min(digitCount, number.type().scale()));
+        if (number.type().kind() != TypeKind.DOUBLE && digitCount >= number.type().scale()) {
+            // At 38 digits, the subtraction would round away the last one.
+            return number;
+        }
+        BigDecimal unit = BigDecimal.ONE.movePointLeft(digitCount);
         Expression remainder = callFunction("MOD", number, Objects.requireNonNull(Literals.tryCreateExact(unit)));
         return callFunction("ROUND", buildDifference(number, remainder), Literals.ofInt(digitCount));
     }
@@ -132,9 +136,13 @@ final class DerivedFunctions {
     private static Expression buildDateFormat(Arguments arguments) {
         Expression text = Coercions.castExplicitly(
                 Coercions.castExplicitly(arguments.getTimestamp(0), SqlType.ofTimestamp(9)), SqlType.VARCHAR);
+        String format = getNonEmptyConstant(arguments, 1);
+        if (format.length() > MAX_FORMAT_LENGTH) {
+            throw arguments.createValueError(1, format.substring(0, MAX_FORMAT_LENGTH) + "...", "at most " + MAX_FORMAT_LENGTH + " characters");
+        }
         List<Expression> parts = new ArrayList<>();
         for (String token : FORMAT_TOKEN
-                .matcher(getNonEmptyConstant(arguments, 1))
+                .matcher(format)
                 .results()
                 .map(MatchResult::group)
                 .toList()) {

@@ -36,7 +36,7 @@ final class SelectBinder {
         input = from.withFilter(
                 where == null ? null : context.requireComputable(where, inputBinder.bindCondition(where)));
         SqlNodeList groupBy = select.getGroup();
-        if (groupBy == null && input.isStored() && AggregateSyntax.containsAggregate(select.getSelectList())) {
+        if (groupBy == null && input.isStored() && AggregateSyntax.isAggregation(select)) {
             groupBy = SqlNodeList.EMPTY;
         }
         grouping = groupBy == null
