@@ -22,7 +22,10 @@ final class OverflowCheck {
         inputs[index] = input;
         safeBounds = Arrays.copyOf(safeBounds, index + 1);
         safeBounds[index] = UNUSED;
-        return () -> safeBounds[index] = input.readMagnitudeBound();
+        return () -> {
+            safeBounds[index] = input.readMagnitudeBound();
+            return safeBounds[index];
+        };
     }
 
     boolean isSafe(DoubleSupplier resultBound) {

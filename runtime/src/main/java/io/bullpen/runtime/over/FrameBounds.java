@@ -67,7 +67,8 @@ final class FrameBounds {
     int[] computeStarts() {
         int rowCount = runs.rowCount;
         Buffers borrowed = buffers.get();
-        int[] starts = borrowed.starts = IntArrays.grow(borrowed.starts, rowCount, 0);
+        borrowed.starts = IntArrays.grow(borrowed.starts, rowCount, 0);
+        int[] starts = borrowed.starts;
         int[] firstRetained = history.getFirstRetained();
         int[] origins = range != null ? range.getStarts() : getEnds();
         int distance = range != null ? 0 : (int) frame.preceding() + 1;
@@ -86,7 +87,8 @@ final class FrameBounds {
     }
 
     private void skipHiddenRows(int[] starts, Buffers borrowed) {
-        int[] firstVisible = borrowed.firstVisibleByRun = IntArrays.grow(borrowed.firstVisibleByRun, runs.runCount, 0);
+        borrowed.firstVisibleByRun = IntArrays.grow(borrowed.firstVisibleByRun, runs.runCount, 0);
+        int[] firstVisible = borrowed.firstVisibleByRun;
         for (int run = 0; run < runs.runCount; run++) {
             firstVisible[run] = getFirstVisible(run);
         }

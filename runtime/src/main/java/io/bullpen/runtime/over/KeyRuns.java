@@ -67,9 +67,12 @@ final class KeyRuns {
     /** Starts an empty block with room for {@code capacity} rows. */
     void reserveRows(int capacity) {
         Buffers borrowed = buffers.get();
-        runKeyIds = borrowed.runKeyIds = IntArrays.grow(borrowed.runKeyIds, capacity, 0);
-        runStarts = borrowed.runStarts = IntArrays.grow(borrowed.runStarts, capacity + 1, 0);
-        runsByRow = borrowed.runsByRow = IntArrays.grow(borrowed.runsByRow, capacity + 1, 0);
+        borrowed.runKeyIds = IntArrays.grow(borrowed.runKeyIds, capacity, 0);
+        runKeyIds = borrowed.runKeyIds;
+        borrowed.runStarts = IntArrays.grow(borrowed.runStarts, capacity + 1, 0);
+        runStarts = borrowed.runStarts;
+        borrowed.runsByRow = IntArrays.grow(borrowed.runsByRow, capacity + 1, 0);
+        runsByRow = borrowed.runsByRow;
         rowCount = 0;
         runCount = 0;
     }

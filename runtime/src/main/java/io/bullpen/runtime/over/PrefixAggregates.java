@@ -66,7 +66,8 @@ final class PrefixAggregates {
     private int[] countValues(FrameBounds bounds, int[] starts, long[] scratch) {
         int rowCount = values.runs.rowCount;
         Counts buffer = countBuffer.get();
-        int[] counts = buffer.elements = IntArrays.grow(buffer.elements, rowCount, 0);
+        buffer.elements = IntArrays.grow(buffer.elements, rowCount, 0);
+        int[] counts = buffer.elements;
         int[] ends = bounds.getEnds();
         for (int row = 0; row < rowCount; row++) {
             counts[row] = ends[row] - starts[row];

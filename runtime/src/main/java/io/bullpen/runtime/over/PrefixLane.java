@@ -81,7 +81,8 @@ final class PrefixLane {
      */
     void stageWords(long[] words, int blockAddress) {
         Buffers borrowed = buffers.get();
-        long[] endEntries = borrowed.endEntries = LongArrays.grow(borrowed.endEntries, runs.rowCount, 0);
+        borrowed.endEntries = LongArrays.grow(borrowed.endEntries, runs.rowCount, 0);
+        long[] endEntries = borrowed.endEntries;
         for (int run = 0; run < runs.runCount; run++) {
             endEntries[runs.runStarts[run]] = records.getField(runs.runKeyIds[run], headField);
         }

@@ -128,7 +128,8 @@ final class RowHistory {
         int firstRow = requestedCount;
         requestedCount += count;
         Requests requests = requestBuffer.get();
-        int[] addressPairs = requests.addressPairs = IntArrays.grow(requests.addressPairs, 2 * requestedCount);
+        requests.addressPairs = IntArrays.grow(requests.addressPairs, 2 * requestedCount);
+        int[] addressPairs = requests.addressPairs;
         int capacity = rings.getCapacity(keyId);
         int lastAddress = rings.getFirstAddress(keyId) + capacity - 1;
         int address = rings.getAddress(keyId, distance);
