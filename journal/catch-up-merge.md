@@ -43,3 +43,25 @@ field replaces `HOP` queries.
   worker is behind. The first guess, that background actions were starved, was wrong.
 - Reading the code showed that the writer of an output depended on the query ID, so two versions of a query could commit
   out of order. It now depends on the name.
+
+## The wait before a merge
+
+On a real cluster, a dataflow once merged about 20 s after it had caught up. The code had two waits that add up to that.
+A merge was proposed only after a periodic checkpoint, 5 s apart, had shown that the side outputs were committed. And an
+attempt that missed its 1 s timeout was followed by a pause of ten timeouts.
+
+The merge takes a checkpoint of its own, so the first attempt now tests the side outputs on that one, and is canceled if
+they are incomplete. A pause of three timeouts was written first and discarded, because a merge that always fails would
+then stop the primary for a quarter of the time. The pause now starts at 2 s and quadruples.
+
+With a feed of 500 trades/s on a loaded 8-core machine, two `RESUME` statements and one `'earliest'` query were each
+running in the primary 5 s after the statement. Most of that was the start of the catch-up dataflow. The merges took 782,
+651 and 625 ms, and the output equaled the reference.
+
+## Sharing state after a merge
+
+| Option | Outcome |
+| --- | --- |
+| Combine the states of two equal operators | They differ in calls, start times and the keys that demand filters admit, so every state layout would need a merge by key. Not built. |
+| Start a second version in the shared state, and switch after one window size | Exact for windows, never for `ROWS` or unbounded frames. `CREATE OR REPLACE` with the same SQL does this, and a test confirms equal output. |
+| Let the coordinator do that after each merge | It would change the query's ID and displayed start without a statement, and gains nothing unless an equal operator exists. Not built. |

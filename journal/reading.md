@@ -38,3 +38,29 @@ frames 1,000 times as long, `COUNT(DISTINCT)` went from 169 to 396 ns (`ROWS`) a
 misses in its larger sets are the likely cause; it was not profiled. The costliest constructs that do not depend on the
 frame were `STDDEV` over a frame (394 to 621 ns) and `CAST` of a decimal to `VARCHAR` (419 ns), on a heavily shared
 machine. docs/sql-costs.md has the table.
+
+## Aggregates over stored rows
+
+In a walk through an analyst's day with psql, the first statement after `\copy` failed: `SELECT COUNT(*) FROM symbols`
+asked for a window. So did any `GROUP BY`, `DISTINCT` or join on committed results.
+
+| Option | Outcome |
+| --- | --- |
+| Aggregate boxed rows in the coordinator | A third implementation of exact sums, variance and overflow. Not built. |
+| Call the reference executor | It holds all rows in memory, and would become part of the product it checks. Not built. |
+| Run the whole plan as a dataflow in which all rows lie in one window | A window without rows has no result, but `COUNT(*)` of nothing is 0, also inside a subquery |
+| Run each join or aggregation as its own dataflow, between cursors | Chosen. The cursor supplies the row for an empty input. |
+
+## Functions as abbreviations
+
+The same walk missed `LEFT`, `LPAD`, `SPLIT_PART`, `TRUNC` and a way to filter by time of day. The binder expands them to
+existing primitives, so the engine and the reference need no new code. They then share the expansion too, so only DuckDB
+and literal examples check it. The random test missed one fault that a literal showed: `x - MOD(x, unit)` loses a digit of
+scale at 38 digits, and rounded `TRUNC(1.999999999999999999, 18)` to 2. The cost of this design is that some arguments must be
+literals, and that `SPLIT_PART` doubles in size with each part.
+
+## Two scanners
+
+`TopicScanner` and `PartitionScanner` look alike, and were left apart. One fetches many partitions at once, checks the
+topic ID, and gives up behind an open transaction, which suits a statement. The other must wait for every transaction,
+which recovery relies on. They have a three-line loop in common.
