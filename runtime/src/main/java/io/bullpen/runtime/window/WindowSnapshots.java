@@ -9,12 +9,12 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.window.aggregate.GroupCodec;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
 /**
@@ -33,7 +33,7 @@ final class WindowSnapshots {
 
     private final PaneTable table;
     private final GroupCodec codec;
-    private final BitSet changedGroups = new BitSet();
+    private boolean[] changedGroups = {};
 
     WindowSnapshots(PaneTable table) {
         this.table = table;
@@ -41,17 +41,30 @@ final class WindowSnapshots {
     }
 
     void markChanged(int[] groups, int groupCount) {
+        changedGroups = BooleanArrays.grow(changedGroups, table.getAggregates().getPeakGroupCount());
         for (int i = 0; i < groupCount; i++) {
-            changedGroups.set(groups[i]);
+            changedGroups[groups[i]] = true;
         }
     }
 
     void writeSnapshot(ByteWriter target, long emittedIndex) {
-        writePart(target, emittedIndex, _ -> true);
+        Arrays.fill(changedGroups, true);
+        writeDelta(target, emittedIndex);
     }
 
     void writeDelta(ByteWriter target, long emittedIndex) {
-        writePart(target, emittedIndex, changedGroups::get);
+        target.writeByte(VERSION);
+        target.writeVarint(emittedIndex);
+        codec.writeHeader(target);
+        target.writeVarint(table.getPanes().size());
+        long previousIndex = 0;
+        for (Pane pane : table.getPanes()) {
+            target.writeVarint(pane.getIndex() - previousIndex);
+            previousIndex = pane.getIndex();
+            pane.listBatches().forEach(batch -> writeChangedGroups(target, batch));
+            target.writeVarint(0);
+        }
+        Arrays.fill(changedGroups, false);
     }
 
     /** Adds the selected keys to the table, and returns the emitted index of the newest part. */
@@ -65,32 +78,19 @@ final class WindowSnapshots {
         return emittedIndex;
     }
 
-    private void writePart(ByteWriter target, long emittedIndex, IntPredicate groupFilter) {
-        target.writeByte(VERSION);
-        target.writeVarint(emittedIndex);
-        codec.writeHeader(target);
-        target.writeVarint(table.getPanes().size());
-        long previousIndex = 0;
-        for (Pane pane : table.getPanes()) {
-            target.writeVarint(pane.getIndex() - previousIndex);
-            previousIndex = pane.getIndex();
-            pane.listBatches().forEach(batch -> writeBlock(target, batch, groupFilter));
-            target.writeVarint(0);
-        }
-        changedGroups.clear();
-    }
-
-    private void writeBlock(ByteWriter target, GroupBatch batch, IntPredicate groupFilter) {
-        GroupBatch block = new GroupBatch();
+    private void writeChangedGroups(ByteWriter target, GroupBatch batch) {
+        int[] keyIds = new int[batch.size()];
+        int[] groups = new int[batch.size()];
+        int changedCount = 0;
         for (int i = 0; i < batch.size(); i++) {
-            if (groupFilter.test(batch.getGroups()[i])) {
-                block.addGroup(batch.getKeyIds()[i], batch.getGroups()[i]);
-            }
+            keyIds[changedCount] = batch.getKeyIds()[i];
+            groups[changedCount] = batch.getGroups()[i];
+            changedCount += changedGroups[batch.getGroups()[i]] ? 1 : 0;
         }
-        if (block.size() > 0) {
-            target.writeVarint(block.size());
-            table.getKeys().writeKeys(target, block.getKeyIds(), block.size());
-            codec.writeGroups(target, block.getGroups(), block.size());
+        if (changedCount > 0) {
+            target.writeVarint(changedCount);
+            table.getKeys().writeKeys(target, keyIds, changedCount);
+            codec.writeGroups(target, groups, changedCount);
         }
     }
 

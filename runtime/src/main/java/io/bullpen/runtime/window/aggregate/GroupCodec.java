@@ -30,19 +30,21 @@ public final class GroupCodec {
 
     private final GroupStore store;
     private final List<SharedAccumulator> accumulators;
+    private final ByteWriter header = new ByteWriter();
     private final ByteWriter buffer = new ByteWriter();
 
     GroupCodec(GroupStore store, List<SharedAccumulator> accumulators) {
         this.store = store;
         this.accumulators = accumulators;
+        header.writeVarint(accumulators.size());
+        for (SharedAccumulator shared : accumulators) {
+            header.writeVarint(shared.callNames().size());
+            shared.getStateNames().forEach(header::writeString);
+        }
     }
 
     public void writeHeader(ByteWriter target) {
-        target.writeVarint(accumulators.size());
-        for (SharedAccumulator shared : accumulators) {
-            target.writeVarint(shared.callNames().size());
-            shared.getStateNames().forEach(target::writeString);
-        }
+        target.writeBytes(header.getArray(), 0, header.getLength());
     }
 
     /** Writes at most {@link Vector#BATCH_CAPACITY} groups. */
