@@ -3,6 +3,9 @@ package io.bullpen.runtime.window;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntIterators;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupIndex {
     private static final long MAX_SLOTS_PER_GROUP = 32;
 
+    private final BitSet denseKeys = new BitSet();
     private int[] denseGroups = IntArrays.EMPTY_ARRAY;
     private @Nullable Int2IntOpenHashMap sparseGroups;
 
@@ -26,6 +30,7 @@ final class GroupIndex {
     void putGroup(int keyId, int group) {
         if (keyId < denseGroups.length) {
             denseGroups[keyId] = group;
+            denseKeys.set(keyId);
             return;
         }
         if (sparseGroups == null) {
@@ -44,6 +49,20 @@ final class GroupIndex {
             sparseGroups.int2IntEntrySet().fastForEach(entry -> putGroup(entry.getIntKey(), entry.getIntValue()));
             sparseGroups = null;
         }
+    }
+
+    /** Writes all key IDs in ascending order to {@code keyIds} from {@code start}, and returns the index after them. */
+    int listKeys(int[] keyIds, int start) {
+        int end = start;
+        for (int keyId = denseKeys.nextSetBit(0); keyId >= 0; keyId = denseKeys.nextSetBit(keyId + 1)) {
+            keyIds[end++] = keyId;
+        }
+        if (sparseGroups == null) {
+            return end;
+        }
+        int sparseCount = IntIterators.unwrap(sparseGroups.keySet().iterator(), keyIds, end, sparseGroups.size());
+        Arrays.sort(keyIds, end, end + sparseCount);
+        return end + sparseCount;
     }
 
     long getRetainedBytes() {

@@ -17,7 +17,7 @@ final class GroupOutput {
 
     private final BatchConsumer downstream;
     private final Map<String, ColumnReader> columns = new TreeMap<>();
-    private GroupBatch batch = new GroupBatch();
+    private GroupBatch batch = new GroupBatch(new int[0], new int[0]);
     private long timeNanos;
     private long batchNumber;
 

@@ -1,7 +1,9 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -13,9 +15,7 @@ import java.util.stream.IntStream;
  */
 final class Pane {
     /** The direct range extends over the IDs of which at least one in this many is in use. */
-    private static final int MAX_DIRECT_SLOTS_PER_KEY = 4;
-
-    private static final long BYTES_PER_GROUP = 2L * Integer.BYTES;
+    private static final int MAX_DIRECT_SLOTS_PER_KEY = 2;
 
     private final long index;
     private final AggregateTable aggregates;
@@ -23,12 +23,25 @@ final class Pane {
     private final int firstDirectGroup;
     private boolean[] usedDirectKeys;
     private GroupIndex indexedGroups = new GroupIndex();
-    private List<GroupBatch> indexedBatches = new ArrayList<>();
+
     private int indexedCount;
 
     /** How a pane is laid out for the keys that it expects. */
     record Layout(int directCount, int indexedCount) {
         static final Layout EMPTY = new Layout(0, 0);
+
+        /** Ends the direct range where the benefit of its used slots most exceeds the cost of all its slots. */
+        static Layout chooseFor(IntArrayList sortedKeyIds) {
+            int directCount = 0;
+            int usedCount = 0;
+            for (int i = 0; i < sortedKeyIds.size(); i++) {
+                if (MAX_DIRECT_SLOTS_PER_KEY * (i + 1 - usedCount) > sortedKeyIds.getInt(i) - directCount) {
+                    directCount = sortedKeyIds.getInt(i) + 1;
+                    usedCount = i + 1;
+                }
+            }
+            return new Layout(directCount, sortedKeyIds.size() - usedCount);
+        }
     }
 
     Pane(long index, AggregateTable aggregates, Layout layout) {
@@ -43,24 +56,15 @@ final class Pane {
         return index;
     }
 
-    /** Returns the groups of the keys that the pane has. */
+    /** Returns the groups in the order of their key IDs, in which later operators then read their arrays by key. */
     List<GroupBatch> listBatches() {
+        IntArrayList keyIds = listKeys();
         List<GroupBatch> batches = new ArrayList<>();
-        int keyId = 0;
-        while (keyId < usedDirectKeys.length) {
-            int[] keyIds = new int[Math.min(GroupBatch.CAPACITY, usedDirectKeys.length - keyId)];
-            int[] groups = new int[keyIds.length];
-            int size = 0;
-            for (; keyId < usedDirectKeys.length && size < keyIds.length; keyId++) {
-                keyIds[size] = keyId;
-                groups[size] = firstDirectGroup + keyId;
-                size += usedDirectKeys[keyId] ? 1 : 0;
-            }
-            if (size > 0) {
-                batches.add(new GroupBatch(keyIds, groups, size));
-            }
+        for (int start = 0; start < keyIds.size(); start += GroupBatch.CAPACITY) {
+            int[] batchKeyIds =
+                    Arrays.copyOfRange(keyIds.elements(), start, Math.min(start + GroupBatch.CAPACITY, keyIds.size()));
+            batches.add(new GroupBatch(batchKeyIds, findGroups(batchKeyIds, batchKeyIds.length)));
         }
-        batches.addAll(indexedBatches);
         return batches;
     }
 
@@ -81,7 +85,8 @@ final class Pane {
         int group = useGroup(keyId);
         if (group == AggregateTable.EMPTY_GROUP) {
             group = aggregates.allocateGroup();
-            addIndexedGroup(keyId, group);
+            indexedGroups.putGroup(keyId, group);
+            indexedCount++;
         }
         return group;
     }
@@ -110,29 +115,27 @@ final class Pane {
         aggregates.releaseGroups(unusedGroups, unusedGroups.length);
         usedDirectKeys = new boolean[0];
         indexedGroups = new GroupIndex();
-        indexedBatches = new ArrayList<>();
+
         indexedCount = 0;
         for (GroupBatch batch : batches) {
             keyRewriter.accept(batch);
+            indexedCount += batch.size();
             for (int i = 0; i < batch.size(); i++) {
-                addIndexedGroup(batch.getKeyIds()[i], batch.getGroups()[i]);
+                indexedGroups.putGroup(batch.getKeyIds()[i], batch.getGroups()[i]);
             }
         }
     }
 
     /** Releases all groups, and returns the layout that would have been best for this pane. */
     Layout releaseGroups() {
-        int keyCount = 0;
-        for (GroupBatch batch : listBatches()) {
-            aggregates.releaseGroups(batch.getGroups(), batch.size());
-            keyCount += batch.size();
-        }
+        IntArrayList keyIds = listKeys();
+        aggregates.releaseGroups(findGroups(keyIds.elements(), keyIds.size()), keyIds.size());
         aggregates.releaseEmptyGroups(firstDirectGroup, usedDirectKeys.length);
-        return chooseLayout(keyCount);
+        return Layout.chooseFor(keyIds);
     }
 
     long getRetainedBytes() {
-        return usedDirectKeys.length + indexedGroups.getRetainedBytes() + indexedCount * BYTES_PER_GROUP;
+        return usedDirectKeys.length + indexedGroups.getRetainedBytes();
     }
 
     /** Returns the key's group and adds a direct key to the pane, or returns {@link AggregateTable#EMPTY_GROUP}. */
@@ -144,26 +147,19 @@ final class Pane {
         return firstDirectGroup + keyId;
     }
 
-    /** Ends the direct range where the benefit of its used slots most exceeds the cost of all its slots. */
-    private Layout chooseLayout(int keyCount) {
+    private IntArrayList listKeys() {
+        int[] keyIds = new int[usedDirectKeys.length + indexedCount];
         int directCount = 0;
-        int directUsedCount = 0;
-        int usedCount = 0;
-        for (int keyId = 0; usedCount < keyCount && keyId < MAX_DIRECT_SLOTS_PER_KEY * keyCount; keyId++) {
-            usedCount += containsKey(keyId) ? 1 : 0;
-            if (MAX_DIRECT_SLOTS_PER_KEY * (usedCount - directUsedCount) > keyId - directCount) {
-                directCount = keyId + 1;
-                directUsedCount = usedCount;
-            }
+        for (int keyId = 0; keyId < usedDirectKeys.length; keyId++) {
+            keyIds[directCount] = keyId;
+            directCount += usedDirectKeys[keyId] ? 1 : 0;
         }
-        return new Layout(directCount, keyCount - directUsedCount);
+        return IntArrayList.wrap(keyIds, indexedGroups.listKeys(keyIds, directCount));
     }
 
-    private void addIndexedGroup(int keyId, int group) {
-        if (indexedCount++ % GroupBatch.CAPACITY == 0) {
-            indexedBatches.add(new GroupBatch());
-        }
-        indexedBatches.getLast().addGroup(keyId, group);
-        indexedGroups.putGroup(keyId, group);
+    private int[] findGroups(int[] keyIds, int keyCount) {
+        int[] groups = new int[keyCount];
+        getOrCreateGroups(keyIds, keyCount, groups);
+        return groups;
     }
 }

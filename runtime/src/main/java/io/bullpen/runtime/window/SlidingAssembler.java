@@ -114,7 +114,7 @@ final class SlidingAssembler implements WindowAssembler {
     }
 
     private GroupBatch combineStacks(int[] keyIds) {
-        GroupBatch batch = new GroupBatch(keyIds, new int[keyIds.length], keyIds.length);
+        GroupBatch batch = new GroupBatch(keyIds, new int[keyIds.length]);
         Arrays.setAll(batch.getGroups(), i -> windowGroups[keyIds[i]]);
         aggregates.resetScalars(batch.getGroups(), batch.size());
         aggregates.mergeGroups(Scope.SCALARS, gatherGroups(frontGroups, batch), batch.getGroups(), batch.size());
