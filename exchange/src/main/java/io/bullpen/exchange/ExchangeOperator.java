@@ -47,6 +47,11 @@ public final class ExchangeOperator implements Operator, StageChannel {
     }
 
     @Override
+    public long getIdleEndNanos() {
+        return sender.hasSlices() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         sender.addBatch(rowCount);
     }
@@ -54,6 +59,11 @@ public final class ExchangeOperator implements Operator, StageChannel {
     @Override
     public void beginStep(Step step) {
         sender.beginStep(step);
+    }
+
+    @Override
+    public boolean isIdle() {
+        return sender.isEmpty();
     }
 
     @Override

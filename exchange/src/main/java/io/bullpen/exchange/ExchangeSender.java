@@ -37,6 +37,7 @@ final class ExchangeSender {
     private final ByteWriter[] blocksByTask;
     private final @Nullable SliceRouter sliceRouter;
     private int bufferedRowCount;
+    private int unsentMessageCount;
 
     ExchangeSender(Routing routing, @Nullable Slicing slicing, InputBinder input, int taskCount) {
         sliceRouter = slicing == null ? null : new SliceRouter(slicing, input);
@@ -79,6 +80,14 @@ final class ExchangeSender {
         }
     }
 
+    boolean hasSlices() {
+        return sliceRouter != null;
+    }
+
+    boolean isEmpty() {
+        return bufferedRowCount == 0 && unsentMessageCount == 0;
+    }
+
     boolean hasRows(int task) {
         return rowCountsByTask[task] > 0 || blocksByTask[task].getLength() > 0;
     }
@@ -90,6 +99,7 @@ final class ExchangeSender {
             target.writeBytes(blocks.getArray(), 0, blocks.getLength());
             WordCodec.writePadding(target);
             blocks.setLength(0);
+            unsentMessageCount--;
         }
     }
 
@@ -97,6 +107,7 @@ final class ExchangeSender {
         for (int task = 0; bufferedRowCount > 0; task++) {
             int rowCount = rowCountsByTask[task];
             if (rowCount > 0) {
+                unsentMessageCount += blocksByTask[task].getLength() == 0 ? 1 : 0;
                 blocksByTask[task].writeVarint(rowCount);
                 for (ColumnEncoder encoder : encoders) {
                     encoder.writeRows(task, rowsByTask[task], rowCount, blocksByTask[task]);

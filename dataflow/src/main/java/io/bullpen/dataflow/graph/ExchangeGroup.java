@@ -33,6 +33,9 @@ final class ExchangeGroup {
 
     List<ByteSlice> writeMessages() {
         for (int index = 0; index < exchanges.size(); index++) {
+            if (exchanges.get(index).isIdle()) {
+                continue;
+            }
             for (int task = 0; task < buffers.size(); task++) {
                 writeFrame(index, task);
             }

@@ -1,17 +1,19 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.ByteSlice;
-import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
-import io.bullpen.runtime.stateless.FilterOperator;
+import io.bullpen.runtime.StepListener;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The operators that run between two rounds of messages. */
 final class Stage {
-    private final List<Operator> operators = new ArrayList<>();
-    private final List<Consumer<Step>> finishActions = new ArrayList<>();
+    private final List<StepListener> listeners = new ArrayList<>();
+
+    /** Most listeners ignore most steps, and visiting one costs several cache misses. */
+    private final LongArrayList idleEndNanos = new LongArrayList();
+
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
     private final StepBuffer stateBuffer = new StepBuffer();
     private final ExchangeGroup exchanges;
@@ -20,19 +22,20 @@ final class Stage {
         exchanges = new ExchangeGroup(taskCount);
     }
 
-    /** Adds an operator after its input, so that it finishes a step after the input has emitted its last rows. */
-    void addOperator(Operator operator) {
-        // Filters are the most numerous operators, and visiting one costs a cache miss although it ignores steps.
-        if (operator instanceof FilterOperator) {
-            return;
-        }
-        operators.add(operator);
-        finishActions.add(operator::finishStep);
+    /** Adds a listener after its input, so that it finishes a step after the input has emitted its last rows. */
+    void addListener(StepListener listener) {
+        listeners.add(listener);
+        idleEndNanos.add(Long.MIN_VALUE);
     }
 
     /** Runs {@code action} in each step, after the operators added so far have finished it and before the others do. */
     void addFinishAction(Runnable action) {
-        finishActions.add(_ -> action.run());
+        addListener(new StepListener() {
+            @Override
+            public void finishStep(Step step) {
+                action.run();
+            }
+        });
     }
 
     void addStatefulNode(StatefulNode node) {
@@ -50,10 +53,23 @@ final class Stage {
     }
 
     void beginStep(Step step) {
-        operators.forEach(operator -> operator.beginStep(step));
+        for (int i = 0; i < listeners.size(); i++) {
+            if (needsStep(i, step)) {
+                listeners.get(i).beginStep(step);
+            }
+        }
     }
 
     void finishStep(Step step) {
-        finishActions.forEach(action -> action.accept(step));
+        for (int i = 0; i < listeners.size(); i++) {
+            if (needsStep(i, step)) {
+                listeners.get(i).finishStep(step);
+                idleEndNanos.set(i, listeners.get(i).getIdleEndNanos());
+            }
+        }
+    }
+
+    private boolean needsStep(int listenerIndex, Step step) {
+        return step.cut() || step.end().timeNanos() >= idleEndNanos.getLong(listenerIndex);
     }
 }

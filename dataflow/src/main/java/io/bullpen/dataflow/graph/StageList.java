@@ -30,7 +30,7 @@ final class StageList {
             stages.add(new Stage(taskCount));
         }
         input.getScope().addConsumer(operator);
-        stages.get(input.getStageIndex()).addOperator(operator);
+        stages.get(input.getStageIndex()).addListener(operator);
         output.setSource(expression -> operator instanceof FilterOperator filter
                 ? filter.bindSelected(expression)
                 : operator.bindOutput((ColumnReference) expression));

@@ -6,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Assigns dense IDs to distinct keys, in order of first appearance. A key has any number of columns; with none, every
@@ -33,6 +34,15 @@ public final class KeyTable {
         this.types = List.copyOf(types);
         columns = types.stream().map(KeyColumn::new).toArray(KeyColumn[]::new);
         digitIndex = new DigitIndex(columns);
+    }
+
+    /** Returns a table for several users, whose inputs may have different dictionaries. */
+    public static KeyTable createShared(List<SqlType> types) {
+        KeyTable table = new KeyTable(types);
+        Arrays.stream(table.columns)
+                .flatMap(column -> Stream.ofNullable(column.getInterner()))
+                .forEach(StringInterner::cacheAllSources);
+        return table;
     }
 
     public int size() {

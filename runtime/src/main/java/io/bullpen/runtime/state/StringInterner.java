@@ -25,8 +25,12 @@ public final class StringInterner {
     /** For each code of {@code cachedSource}, the code in {@code dictionary} plus 1, or 0 if it is unknown. */
     private int[] cachedCodes = {};
 
-    /** The {@code cachedCodes} of earlier sources, because the users of a shared interner take turns. */
-    private final Map<StringDictionary, int[]> codesBySource = new WeakHashMap<>();
+    private @Nullable Map<StringDictionary, int[]> codesByEarlierSource;
+
+    /** Keeps the codes of every live input dictionary. That pays off only if several long-lived ones take turns. */
+    void cacheAllSources() {
+        codesByEarlierSource = new WeakHashMap<>();
+    }
 
     public StringDictionary getDictionary() {
         return dictionary;
@@ -36,9 +40,7 @@ public final class StringInterner {
     public void internStrings(Vector strings, int rowCount, int[] codes) {
         StringDictionary source = strings.getDictionary();
         if (!source.equals(cachedSource)) {
-            codesBySource.put(cachedSource, cachedCodes);
-            cachedSource = source;
-            cachedCodes = codesBySource.getOrDefault(source, IntArrays.EMPTY_ARRAY);
+            switchSource(source);
         }
         cachedCodes = IntArrays.grow(cachedCodes, source.size());
         long[] words = strings.getWords();
@@ -68,6 +70,16 @@ public final class StringInterner {
         return dictionary.getBytes().length
                 + (long) dictionary.size() * ENTRY_OVERHEAD_BYTES
                 + (long) cachedCodes.length * Integer.BYTES;
+    }
+
+    private void switchSource(StringDictionary source) {
+        int[] codes = IntArrays.EMPTY_ARRAY;
+        if (codesByEarlierSource != null) {
+            codesByEarlierSource.put(cachedSource, cachedCodes);
+            codes = codesByEarlierSource.getOrDefault(source, codes);
+        }
+        cachedSource = source;
+        cachedCodes = codes;
     }
 
     private int internCode(StringDictionary source, int sourceCode) {

@@ -56,6 +56,11 @@ public final class FilterOperator implements Operator {
     }
 
     @Override
+    public long getIdleEndNanos() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         inputRowCount = rowCount;
         selection = selector.selectRows(rowCount);

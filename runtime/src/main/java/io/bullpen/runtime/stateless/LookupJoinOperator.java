@@ -89,6 +89,11 @@ public final class LookupJoinOperator implements Operator {
     }
 
     @Override
+    public long getIdleEndNanos() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         matcher.acceptBatch(rowCount);
         filter.acceptBatch(rowCount);

@@ -36,12 +36,18 @@ public final class PaneAggregateOperator implements Operator {
     }
 
     @Override
+    public long getIdleEndNanos() {
+        return table.getOpenPaneEndNanos();
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         table.addBatch(rowCount, input);
     }
 
     @Override
     public void finishStep(Step step) {
+        table.finishStep();
         PaneGrid grid = table.getGrid();
         long endNanos = step.end().timeNanos();
         while (!table.isEmpty() && table.getOldestPane().getIndex() < grid.getPaneIndex(endNanos)) {

@@ -71,6 +71,16 @@ final class PaneTable {
         stepLastPaneIndex = grid.getPaneIndex(step.end().timeNanos());
     }
 
+    /** Directs rows to the pane in which the step ended, until the next {@link #beginStep}. */
+    void finishStep() {
+        stepFirstPaneIndex = stepLastPaneIndex;
+    }
+
+    /** Returns the end of that pane. One beyond the range of a long wraps to an early time. */
+    long getOpenPaneEndNanos() {
+        return grid.getStartNanos(stepLastPaneIndex + 1);
+    }
+
     /** Passes the group of each row of the current batch to {@code input}. A step within one pane reads no times. */
     void addBatch(int rowCount, AggregateTable.Input input) {
         int[] keyIds = keyIdBuffer.get();

@@ -23,7 +23,7 @@ public final class SharedKeyTable {
 
     public SharedKeyTable(List<NamedExpression> keys) {
         types = keys.stream().map(key -> key.expression().type()).toList();
-        table = new KeyTable(types);
+        table = KeyTable.createShared(types);
     }
 
     /** Returns the table for an operator that has had up to {@code peakGroupCount} groups at a time. */
@@ -31,7 +31,7 @@ public final class SharedKeyTable {
         largestGroupCount = Math.max(largestGroupCount, peakGroupCount);
         if (table.size()
                 >= MIN_REPLACED_KEY_COUNT + MAX_KEYS_PER_LIVE_KEY * Math.max(largestGroupCount, copiedKeyCount)) {
-            table = new KeyTable(types);
+            table = KeyTable.createShared(types);
             copiedKeyCount = 0;
         }
         return table;

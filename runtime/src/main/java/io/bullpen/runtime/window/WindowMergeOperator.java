@@ -64,6 +64,11 @@ public final class WindowMergeOperator implements StatefulOperator {
     }
 
     @Override
+    public long getIdleEndNanos() {
+        return table.getOpenPaneEndNanos();
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         table.addBatch(rowCount, (groups, _) -> {
             input.addBatch(groups, rowCount);
@@ -73,6 +78,7 @@ public final class WindowMergeOperator implements StatefulOperator {
 
     @Override
     public void finishStep(Step step) {
+        table.finishStep();
         long limitIndex = grid.getPaneIndex(step.end().timeNanos());
         if (limitIndex > emittedIndex) {
             assembler.emitWindows(emittedIndex, limitIndex, this::emitGroups);

@@ -115,10 +115,13 @@ public final class WindowBenchmark {
     }
 
     private void runStep(long endNanos, int rowCount, boolean grouped) {
+        Step step = new Step(Position.BEGINNING, Position.atTime(endNanos), false);
+        aggregates.forEach(operator -> operator.beginStep(step));
+        merges.forEach(operator -> operator.beginStep(step));
         for (int i = 0; i < SELECTIVITIES.length; i++) {
             feedRows(aggregates.get(i), endNanos, (int) (rowCount * SELECTIVITIES[i]), grouped);
         }
-        Step step = new Step(Position.BEGINNING, Position.atTime(endNanos), false);
+
         partials.measureAction(() -> aggregates.forEach(operator -> operator.finishStep(step)));
         results.measureAction(() -> merges.forEach(operator -> operator.finishStep(step)));
         if (endNanos % (5 * SECOND) == 3 * SECOND) {

@@ -159,6 +159,7 @@ class WindowOperatorsTest {
                 List.of(PhysicalOperator.TIME));
         harness.feedRows(List.of(createRow(12, FLAG, true), createRow(3, FLAG, true)));
         assertThat(finishAt(harness, 15)).containsExactly(List.of(9L), List.of(14L));
+        harness.getOperator().beginStep(WindowPipeline.UNBOUNDED_STEP);
         harness.feedRows(List.of(createRow(20, FLAG, true)));
         assertThat(harness.finishStep(new Step(Position.atTime(15), new Position(20, nextSequence), true)))
                 .containsExactly(List.of(20L));

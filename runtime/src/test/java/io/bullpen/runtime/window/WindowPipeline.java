@@ -2,6 +2,7 @@ package io.bullpen.runtime.window;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -22,9 +23,11 @@ import java.util.List;
  */
 final class WindowPipeline implements StatefulOperator {
     static final ColumnReference SHARD = new ColumnReference("shard", SqlType.INT);
+    static final Step UNBOUNDED_STEP = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
 
     private final List<Operator> stages = new ArrayList<>();
     private final WindowMergeOperator merge;
+    private boolean stepBegun;
 
     WindowPipeline(PhysicalOperator.WindowMerge plan, long paneNanos, InputBinder binder, BatchConsumer downstream) {
         List<NamedExpression> shardedKeys = new ArrayList<>(plan.keys());
@@ -56,13 +59,27 @@ final class WindowPipeline implements StatefulOperator {
     }
 
     @Override
+    public void beginStep(Step step) {
+        stepBegun = true;
+        stages.forEach(stage -> stage.beginStep(step));
+    }
+
+    /** Begins an unbounded step for a test that feeds rows before it chooses the end. */
+    @Override
     public void acceptBatch(int rowCount) {
+        if (!stepBegun) {
+            beginStep(UNBOUNDED_STEP);
+        }
         stages.getFirst().acceptBatch(rowCount);
     }
 
     @Override
     public void finishStep(Step step) {
+        if (!stepBegun) {
+            beginStep(step);
+        }
         stages.forEach(stage -> stage.finishStep(step));
+        stepBegun = false;
     }
 
     @Override
