@@ -44,7 +44,7 @@ final class BenchmarkRun {
     private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
     private List<String> retainedQueryNames = List.of();
     private @Nullable LatencyRecorder latency;
-    private @Nullable ResultConsumer consumer;
+    private @Nullable ResultConsumerGroup consumer;
 
     BenchmarkRun(
             BenchmarkSettings settings,
@@ -72,7 +72,7 @@ final class BenchmarkRun {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(
                     generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
-            try (ResultConsumer results = new ResultConsumer(log.openReader(), queries, latency);
+            try (ResultConsumerGroup results = new ResultConsumerGroup(log, queries, latency);
                     var _ = new ResultTruncator(log, drawTruncatedTopics(queries))) {
                 consumer = results;
                 while (!generator.getCompletion().isDone()) {

@@ -1,6 +1,5 @@
 package io.bullpen.benchmark;
 
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Reads every committed result row on its own thread, and reports when it arrived. */
+/** Reads the committed rows of some result partitions on its own thread, and reports when it arrived. */
 final class ResultConsumer implements AutoCloseable {
     /** The first row of each partition's response is decoded, and stands for this many rows at most. */
     private static final int ROWS_PER_SAMPLE = 64;
@@ -31,23 +29,17 @@ final class ResultConsumer implements AutoCloseable {
 
     private final LogReader reader;
     private final LatencyRecorder latency;
-    private final List<Output> outputs = new ArrayList<>();
+    private final List<Output> outputs;
     private final CompletableFuture<Void> completion;
     private volatile boolean draining;
     private volatile long cpuNanos;
 
-    private record Output(String query, @Nullable ResultTimeReader timeReader, LogPartition partition, long offset) {}
+    record Output(String query, @Nullable ResultTimeReader timeReader, LogPartition partition, long offset) {}
 
-    ResultConsumer(LogReader reader, Collection<QueryEntry> queries, LatencyRecorder latency) {
+    ResultConsumer(LogReader reader, List<Output> outputs, LatencyRecorder latency) {
         this.reader = reader;
         this.latency = latency;
-        for (QueryEntry entry : queries) {
-            ResultTimeReader timeReader = ResultTimeReader.tryCreate(
-                    entry.query().plan(), entry.query().format());
-            for (int index = 0; index < entry.query().partitionCount(); index++) {
-                outputs.add(new Output(entry.query().name(), timeReader, new LogPartition(entry.topic(), index), 0));
-            }
-        }
+        this.outputs = new ArrayList<>(outputs);
         completion = CompletableFuture.runAsync(
                 this::consumeResults, Thread.ofPlatform().daemon().name("result-consumer")::start);
     }
