@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,9 +119,14 @@ final class Sequencer {
         Position boundary = findNextBoundary();
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
-        } else if (backlogged || context.scope().getElapsedMillis() >= nextStepMillis) {
+        } else if (backlogged || passesWholeSecond(limit) || context.scope().getElapsedMillis() >= nextStepMillis) {
             startStep(alignToTimestamp(limit), backlogged);
         }
+    }
+
+    /** Most windows end at whole seconds. Their results are the largest to commit, so they do not wait for the interval. */
+    private boolean passesWholeSecond(Position limit) {
+        return TimeUnit.NANOSECONDS.toSeconds(limit.timeNanos()) > TimeUnit.NANOSECONDS.toSeconds(lastEnd.timeNanos());
     }
 
     private Position findNextBoundary() {
