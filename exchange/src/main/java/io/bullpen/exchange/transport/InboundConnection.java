@@ -69,7 +69,7 @@ final class InboundConnection extends ByteToMessageDecoder {
     private void sendPong(ChannelHandlerContext context) {
         long nowNanos = System.nanoTime();
         if (nowNanos - nextPongNanos >= 0 && context.channel().isWritable()) {
-            nextPongNanos = nowNanos + settings.getPingIntervalNanos() / 2;
+            nextPongNanos = nowNanos + settings.getPongIntervalNanos();
             var _ = context.writeAndFlush(context.alloc().buffer(1).writeByte(Protocol.VERSION), context.voidPromise());
         }
     }

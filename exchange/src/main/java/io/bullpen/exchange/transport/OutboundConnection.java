@@ -36,6 +36,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean writeScheduled;
     private boolean failed;
 
+    /** The peer answers a message like a ping, so a busy link needs none. */
+    private boolean sentMessageInInterval;
+
     /** Counts timer runs, not elapsed time, so that a pause of this process is not attributed to the peer. */
     private int silentIntervalCount;
 
@@ -59,6 +62,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             failConnection("more than " + settings.maxQueuedBytes() + " bytes wait to be sent");
             return;
         }
+        sentMessageInInterval = true;
         enqueueBytes(encodeLength(length));
         parts.forEach(this::enqueueBytes);
     }
@@ -155,7 +159,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             failConnection("the peer has not answered for at least "
                     + settings.failureTimeout().toMillis() + " ms");
         } else if (!failed) {
-            enqueueBytes(PING_FRAME);
+            if (!sentMessageInInterval) {
+                enqueueBytes(PING_FRAME);
+            }
+            sentMessageInInterval = false;
             scheduleLivenessCheck();
         }
     }

@@ -31,7 +31,12 @@ public record TransportSettings(
         return new TransportSettings(bindHost, port, advertisedHost, Duration.ofSeconds(3), 512 << 20, credentials);
     }
 
-    long getPingIntervalNanos() {
+    /** Returns the least time between two answers on a connection. Every second ping, at least, gets one. */
+    long getPongIntervalNanos() {
+        return getPingIntervalNanos() * 3 / 2;
+    }
+
+    private long getPingIntervalNanos() {
         return failureTimeout.toNanos() / PINGS_PER_TIMEOUT;
     }
 
