@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * batch, so frequent small appends could otherwise never catch up with a backlog.
  */
 final class KafkaLogAppender extends BatchProducer implements LogAppender {
-    private static final int MAX_GROUP_BYTES = 4 << 20;
+    private static final int MAX_GROUP_BYTES = 32 << 20;
 
     private final BatchSender sender;
     private @Nullable AppendGroup lastGroup;
