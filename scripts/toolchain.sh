@@ -90,13 +90,13 @@ list_java_options() {
         worker)
             # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size.
             echo -XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch \
-                -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
+                -XX:MetaspaceSize=256m -XX:MaxTenuringThreshold=1 -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
                 "-XX:ErgoHeapSizeLimit=$(($(getconf _NPROCESSORS_ONLN) + 2))g"
             [[ ! -d /sys/kernel/mm/transparent_hugepage ]] || echo -XX:+UseTransparentHugePages
             ;;
         broker)
             echo -XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch \
-                -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=3g
+                -XX:MetaspaceSize=256m -XX:MaxTenuringThreshold=1 -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=3g
             ;;
         coordinator) echo -XX:+ExitOnOutOfMemoryError ;;
     esac
