@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,8 +115,11 @@ final class StrategyComparison {
             throws SQLException, InterruptedException {
         double minRate = MIN_RATIO_TO_REPEAT
                 * findMedian(Objects.requireNonNull(runs.get(AUTO))).eventsPerSecond();
+        List<Map.Entry<String, List<Run>>> order = new ArrayList<>(runs.entrySet());
         for (int round = 1; round < ROUND_COUNT; round++) {
-            for (Map.Entry<String, List<Run>> strategy : runs.entrySet()) {
+            // No strategy always follows the same other one.
+            Collections.reverse(order);
+            for (Map.Entry<String, List<Run>> strategy : order) {
                 if (strategy.getValue().getFirst().eventsPerSecond() >= minRate) {
                     strategy.getValue().add(runQuery(query, strategy.getKey(), feed));
                     dropQuery();

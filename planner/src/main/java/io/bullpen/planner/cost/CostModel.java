@@ -19,16 +19,16 @@ import java.util.Set;
 public final class CostModel {
     private static final double DECODE_NANOS = 70;
     private static final double FILTER_NANOS = 3;
-    private static final double JOIN_NANOS = 12;
-    private static final double ENCODE_NANOS = 45;
+    private static final double JOIN_NANOS = 7;
+    private static final double ENCODE_NANOS = 40;
 
-    private static final double SEND_NANOS = 12;
+    private static final double SEND_NANOS = 20;
 
     /** Added for each doubling of the destinations, whose buffers and string codes compete for the cache. */
     private static final double FAN_OUT_NANOS = 5;
 
-    private static final double RECEIVE_NANOS = 18;
-    private static final double SORT_NANOS = 20;
+    private static final double RECEIVE_NANOS = 16;
+    private static final double SORT_NANOS = 18;
 
     /** Updating a group or a frame that is in the cache. */
     private static final double UPDATE_NANOS = 6;
@@ -36,7 +36,7 @@ public final class CostModel {
     private static final double FRAME_RESULT_NANOS = 12;
 
     /** The cache misses of the first update of a group in a step. */
-    private static final double GROUP_LOAD_NANOS = 120;
+    private static final double GROUP_LOAD_NANOS = 130;
 
     /** Emitting a partial aggregate, and equally merging one. */
     private static final double PARTIAL_NANOS = 25;
@@ -45,9 +45,12 @@ public final class CostModel {
     private static final double PARTIAL_WIDTH = 2;
 
     /** Handing the frame of one key to one slice, and each row of that frame. */
-    private static final double BOUNDARY_NANOS = 2000;
+    private static final double BOUNDARY_NANOS = 1400;
 
     private static final double BOUNDARY_ROW_NANOS = 25;
+
+    /** The additional pass that reduces a slice to its tail. */
+    private static final double TAIL_NANOS = 20;
 
     private static final long STEP_NANOS = 100_000_000;
 
@@ -128,7 +131,7 @@ public final class CostModel {
                         frame -> (double) frame.preceding() * (frame.unit() == Frame.Unit.ROWS ? 1 : keyRowsPerNano))
                 .reduce(0, Math::max);
         double sliceCount = Math.min(keyCount * taskCount, stepRowCount);
-        return input.getBusiestRowsPerEvent() * UPDATE_NANOS
+        return input.getBusiestRowsPerEvent() * TAIL_NANOS
                 + spreadOverStep(sliceCount * (BOUNDARY_NANOS + frameRowCount * BOUNDARY_ROW_NANOS), input);
     }
 
