@@ -1,15 +1,14 @@
 package io.bullpen.session.change;
 
-import io.bullpen.environment.log.LogException;
-import io.bullpen.environment.log.OffsetRange;
-
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.sql.Statement;
-import io.bullpen.environment.Scope;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -97,23 +96,31 @@ final class OutputTopics {
 
     /** Brokers learn of a deletion one by one, so a topic can be described after {@code PURGE} and then be missing. */
     private static CompletableFuture<List<OffsetRange>> listOffsetsIfPresent(ChangeContext context, String topic) {
-        return context.log().listOffsets(topic).exceptionallyCompose(failure ->
-                Scope.unwrapFailure(failure) instanceof LogException cause && cause.getReason() == LogException.Reason.DATA_MISSING
+        return context.log()
+                .listOffsets(topic)
+                .exceptionallyCompose(failure -> Scope.unwrapFailure(failure) instanceof LogException cause
+                                && cause.getReason() == LogException.Reason.DATA_MISSING
                         ? CompletableFuture.completedFuture(List.of())
                         : CompletableFuture.failedFuture(failure));
     }
 
     /** Lets the next statement see a deletion, which Kafka acknowledges before its brokers have applied it. */
-    private static CompletableFuture<Void> awaitDeletion(ChangeContext context, String topic, int remainingLookupCount) {
-        return context.log().describeTopic(topic).thenCompose(existing -> existing.isEmpty() || remainingLookupCount == 0
-                ? CompletableFuture.allOf()
-                : awaitDeletion(context, topic, remainingLookupCount - 1));
+    private static CompletableFuture<Void> awaitDeletion(
+            ChangeContext context, String topic, int remainingLookupCount) {
+        return context.log()
+                .describeTopic(topic)
+                .thenCompose(existing -> existing.isEmpty() || remainingLookupCount == 0
+                        ? CompletableFuture.allOf()
+                        : awaitDeletion(context, topic, remainingLookupCount - 1));
     }
 
     /** The empty transaction fails on a deposed leader, whose catalog may lack an object that now uses the topics. */
     private static CompletableFuture<Void> deleteTopics(ChangeContext context, List<String> topics) {
         return context.recordChanges(List.of())
-                .thenCompose(_ -> CompletableFuture.allOf(
-                        topics.stream().map(topic -> context.log().deleteTopic(topic).thenCompose(_ -> awaitDeletion(context, topic, MAX_DELETION_LOOKUPS))).toArray(CompletableFuture<?>[]::new)));
+                .thenCompose(_ -> CompletableFuture.allOf(topics.stream()
+                        .map(topic -> context.log()
+                                .deleteTopic(topic)
+                                .thenCompose(_ -> awaitDeletion(context, topic, MAX_DELETION_LOOKUPS)))
+                        .toArray(CompletableFuture<?>[]::new)));
     }
 }

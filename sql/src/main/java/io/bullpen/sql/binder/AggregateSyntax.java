@@ -41,8 +41,9 @@ record AggregateSyntax(
         List<@Nullable SqlNode> pending = new ArrayList<>(select.getSelectList());
         while (!pending.isEmpty()) {
             switch (pending.removeLast()) {
-                                case SqlCall call when call.getKind() == SqlKind.OVER -> {}
-                case SqlCall call when isAggregate(call) -> {
+                case SqlCall call when call.getKind() == SqlKind.OVER -> {}
+                case SqlCall call
+                when isAggregate(call) -> {
                     return true;
                 }
                 case SqlCall call -> pending.addAll(call.getOperandList());

@@ -72,7 +72,8 @@ final class DerivedFunctions {
         // A negative power of ten has no exact DOUBLE.
         int maxDigitCount = number.type().kind() == TypeKind.DOUBLE ? 0 : SqlType.MAX_DECIMAL_PRECISION;
         int digitCount = arguments.hasValue(1) ? arguments.getIntConstant(1, -9, maxDigitCount) : 0;
-        if (number.type().kind() != TypeKind.DOUBLE && digitCount >= number.type().scale()) {
+        if (number.type().kind() != TypeKind.DOUBLE
+                && digitCount >= number.type().scale()) {
             // At 38 digits, the subtraction would round away the last one.
             return number;
         }
@@ -138,14 +139,12 @@ final class DerivedFunctions {
                 Coercions.castExplicitly(arguments.getTimestamp(0), SqlType.ofTimestamp(9)), SqlType.VARCHAR);
         String format = getNonEmptyConstant(arguments, 1);
         if (format.length() > MAX_FORMAT_LENGTH) {
-            throw arguments.createValueError(1, format.substring(0, MAX_FORMAT_LENGTH) + "...", "at most " + MAX_FORMAT_LENGTH + " characters");
+            throw arguments.createValueError(
+                    1, format.substring(0, MAX_FORMAT_LENGTH) + "...", "at most " + MAX_FORMAT_LENGTH + " characters");
         }
         List<Expression> parts = new ArrayList<>();
-        for (String token : FORMAT_TOKEN
-                .matcher(format)
-                .results()
-                .map(MatchResult::group)
-                .toList()) {
+        for (String token :
+                FORMAT_TOKEN.matcher(format).results().map(MatchResult::group).toList()) {
             if (FORMAT_FIELD.matcher(token).matches()) {
                 Literal start = Literals.ofInt(TIMESTAMP_LAYOUT.indexOf(token) + 1);
                 parts.add(callFunction("SUBSTRING", text, start, Literals.ofInt(token.length())));
