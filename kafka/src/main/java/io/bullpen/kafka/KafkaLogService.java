@@ -55,6 +55,12 @@ public final class KafkaLogService implements LogService {
     /** A record of 8 MiB and the framing of its batch. */
     private static final int MAX_MESSAGE_BYTES = (8 << 20) + (64 << 10);
 
+    /** Writers use only topics that {@link #createTopic} has created. */
+    private static final int WRITER_BATCH_BYTES = 4000 << 10;
+
+    /** An appender's topic may have Kafka's default {@code max.message.bytes} of 1 MiB. */
+    private static final int APPENDER_BATCH_BYTES = 1000 << 10;
+
     private static final int MAX_IDLE_SESSION_COUNT = 8;
 
     private static final Map<String, String> SECRET_PROVIDERS = Map.of(
@@ -213,11 +219,12 @@ public final class KafkaLogService implements LogService {
     public CompletableFuture<LogWriter> openWriter(String transactionalId) {
         return openProducer(
                 "open the writer \"%s\"".formatted(transactionalId),
+                WRITER_BATCH_BYTES,
                 (session, encoder) -> new KafkaLogWriter(session, encoder, transactionalId));
     }
 
     public CompletableFuture<LogAppender> openAppender() {
-        return openProducer("open an appender", KafkaLogAppender::new);
+        return openProducer("open an appender", APPENDER_BATCH_BYTES, KafkaLogAppender::new);
     }
 
     /** Also closes every reader, writer and appender. */
@@ -239,10 +246,11 @@ public final class KafkaLogService implements LogService {
     }
 
     private <P> CompletableFuture<P> openProducer(
-            String action, BiFunction<ClientSession, BatchEncoder, P> constructor) {
+            String action, int maxBatchBytes, BiFunction<ClientSession, BatchEncoder, P> constructor) {
         ClientSession session = openSession(MemoryPool.NONE);
         return session.submitOperation(
-                        action, () -> constructor.apply(session, new BatchEncoder(pagePool, compression)))
+                        action,
+                        () -> constructor.apply(session, new BatchEncoder(pagePool, compression, maxBatchBytes)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         session.close();

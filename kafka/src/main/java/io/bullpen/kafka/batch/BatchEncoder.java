@@ -25,14 +25,8 @@ public final class BatchEncoder {
     /** Two uncompressed batches fit in a page. Only a batch of one record can be larger. */
     private static final int MAX_BATCH_BYTES = 500 << 10;
 
-    /**
-     * A partition takes one batch per round of replication, so a compressed batch is filled to nearly Kafka's default
-     * {@code max.message.bytes} of 1 MiB.
-     */
-    private static final int MAX_COMPRESSED_BYTES = 1000 << 10;
-
-    /** A compressed batch has this many parts at most, each of up to {@link #MAX_BATCH_BYTES} before compression. */
-    private static final int MAX_PART_COUNT = 6;
+    /** Bounds the memory that a reader needs for a batch of very repetitive records. */
+    private static final int MAX_COMPRESSION_RATIO = 3;
 
     /** The attributes, the timestamp delta and the header count. */
     private static final int FIXED_FIELD_BYTES = 3;
@@ -41,14 +35,19 @@ public final class BatchEncoder {
 
     private final PagePool pool;
     private final CompressionType compression;
+    private final int maxCompressedBytes;
     private final @Nullable Lz4FrameEncoder compressor;
     private final ByteWriter records = new ByteWriter();
     private int recordCount;
     private int partCount;
     private int maxPartBytes = MAX_BATCH_BYTES;
 
-    /** {@code compression} is {@code NONE} or {@code LZ4}. */
-    public BatchEncoder(PagePool pool, CompressionType compression) {
+    /**
+     * {@code compression} is {@code NONE} or {@code LZ4}. A partition takes one batch per round of replication, so a
+     * compressed batch is filled up to {@code maxCompressedBytes}, in parts of {@link #MAX_BATCH_BYTES}.
+     */
+    public BatchEncoder(PagePool pool, CompressionType compression, int maxCompressedBytes) {
+        this.maxCompressedBytes = maxCompressedBytes;
         this.pool = pool;
         this.compression = compression;
         compressor = compression == CompressionType.LZ4 ? new Lz4FrameEncoder() : null;
@@ -105,10 +104,10 @@ public final class BatchEncoder {
 
     /** Compresses the buffered records, or returns false if the open batch can take no further part. */
     private boolean tryCompressPart() {
-        if (compressor == null || ++partCount == MAX_PART_COUNT) {
+        if (compressor == null || ++partCount >= MAX_COMPRESSION_RATIO * maxCompressedBytes / MAX_BATCH_BYTES) {
             return false;
         }
-        maxPartBytes = Math.min(MAX_BATCH_BYTES, MAX_COMPRESSED_BYTES - compressor.appendContent(records.toSlice()));
+        maxPartBytes = Math.min(MAX_BATCH_BYTES, maxCompressedBytes - compressor.appendContent(records.toSlice()));
         records.setLength(0);
         return true;
     }

@@ -38,7 +38,7 @@ class BatchEncoderTest {
         }
 
         List<ByteBuffer> decoded = new ArrayList<>();
-        try (BatchSet encoded = new BatchEncoder(new PagePool(), CompressionType.LZ4)
+        try (BatchSet encoded = new BatchEncoder(new PagePool(), CompressionType.LZ4, 1000 << 10)
                 .encodeChunks(List.of(new RecordChunk(PARTITION, records.toSlice())))) {
             Deque<OutgoingBatch> batches =
                     Objects.requireNonNull(encoded.getBatches().get(PARTITION));
