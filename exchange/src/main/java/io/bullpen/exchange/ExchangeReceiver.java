@@ -1,5 +1,7 @@
 package io.bullpen.exchange;
 
+import java.util.Arrays;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlType;
@@ -19,19 +21,19 @@ final class ExchangeReceiver {
     private final List<ColumnDecoder> decoders = new ArrayList<>();
     private @Nullable RowSorter sorter;
     private int[] arrivalOrder = {};
-    private int[] batchRows = {};
-    private int batchRowCount;
-    private long batchNumber;
+    private int[][] batchRows = {}; private int receivedRowCount; private int batchIndex; private long stepNumber;
 
-    /** A column that is copied into batch order when it is first read. */
+    /**
+ * A column that is copied into batch order when it is first read. One batch has rows in nearly every cache line of
+ * the step, so all remaining batches are copied together.
+ */
     final class ReceivedColumn implements ColumnReader {
         private final Vector stepRows;
-        private final Vector batch;
-        private long gatheredBatchNumber;
+        private final List<Vector> batches = new ArrayList<>(); private long gatheredStepNumber;
 
         private ReceivedColumn(Vector stepRows) {
             this.stepRows = stepRows;
-            batch = new Vector(stepRows.getType());
+            
         }
 
         /** Returns the vector that holds each step's rows in arrival order. */
@@ -41,15 +43,14 @@ final class ExchangeReceiver {
 
         @Override
         public Vector read() {
-            if (gatheredBatchNumber != batchNumber) {
-                gatheredBatchNumber = batchNumber;
-                batch.gather(stepRows, batchRows, batchRowCount);
-            }
-            return batch;
-        }
-    }
+            if (gatheredStepNumber != stepNumber) { gatheredStepNumber = stepNumber; gatherBatches(); }
+return batches.get(batchIndex); }
 
-    ExchangeReceiver(BatchConsumer downstream, int taskCount) {
+private void gatherBatches() {
+while (batches.size() < batchRows.length) { batches.add(new Vector(stepRows.getType())); }
+for (int index = batchIndex; countBatchRows(index) > 0; index++) { batches.get(index).gather(stepRows, batchRows[index], countBatchRows(index)); } } }
+
+ExchangeReceiver(BatchConsumer downstream, int taskCount) {
         this.downstream = downstream;
         this.taskCount = taskCount;
     }
@@ -69,16 +70,14 @@ final class ExchangeReceiver {
             return;
         }
         int[] order = sorter == null ? getArrivalOrder(rowCount) : sorter.sortRows(rowCount);
-        for (int start = 0; start < rowCount; start += batchRowCount) {
-            batchRowCount = Math.min(rowCount - start, Vector.BATCH_CAPACITY);
-            batchRows = IntArrays.grow(batchRows, batchRowCount, 0);
-            System.arraycopy(order, start, batchRows, 0, batchRowCount);
-            batchNumber++;
-            downstream.acceptBatch(batchRowCount);
-        }
-    }
+        receivedRowCount = rowCount; stepNumber++;
+batchRows = new int[Math.ceilDiv(rowCount, Vector.BATCH_CAPACITY)][];
+Arrays.setAll(batchRows, index -> IntArrays.copy(order, index * Vector.BATCH_CAPACITY, countBatchRows(index)));
+for (batchIndex = 0; batchIndex < batchRows.length; batchIndex++) { downstream.acceptBatch(countBatchRows(batchIndex)); } }
 
-    private int decodeMessages(List<ByteSlice> messages) {
+private int countBatchRows(int index) { return Math.min(receivedRowCount - index * Vector.BATCH_CAPACITY, Vector.BATCH_CAPACITY); }
+
+private int decodeMessages(List<ByteSlice> messages) {
         decoders.forEach(ColumnDecoder::startStep);
         int stepRowCount = 0;
         for (int task = 0; task < messages.size(); task++) {
