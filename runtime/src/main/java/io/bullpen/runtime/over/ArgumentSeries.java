@@ -37,7 +37,7 @@ final class ArgumentSeries {
     private final KeyRuns runs;
     private final TimeRanges times;
     private final ArgumentValues values;
-    private final int longestFrameRows;
+    private final HistoryCodec codec; private final int longestFrameRows;
     private final TimeRanges.@Nullable Range longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
@@ -62,7 +62,7 @@ final class ArgumentSeries {
                 argument == null ? SqlType.BIGINT : argument.type(),
                 runs,
                 longestRange == null ? longestFrameRows : RowHistory.UNLIMITED);
-        createColumns();
+        codec = new HistoryCodec(runs, values.history, values.createVector(values.type)); createColumns();
     }
 
     List<String> listCallNames() {
@@ -96,7 +96,7 @@ final class ArgumentSeries {
     }
 
     void writeState(ByteWriter target, KeyChanges changes) {
-        createCodec().writeRows(target, changes);
+        codec.writeRows(target, changes);
         starts.forEach((name, start) -> NamedSections.writeSection(
                 target, List.of(name), () -> start.writeState(target, changes, values.history)));
         unboundedCalls.forEach((name, table) ->
@@ -104,19 +104,27 @@ final class ArgumentSeries {
     }
 
     void readState(ByteReader source, KeyChanges changes) {
-        createCodec().readRows(source, changes);
-        readSections(source, changes, FrameAccumulator.Persistent::readState);
+        codec.readRows(source, changes);
+        NamedSections sections = new NamedSections(source);
+starts.forEach((name, start) -> sections.findSection(List.of(name)).ifPresentOrElse(section -> start.readState(section, changes), () -> start.hideAllRows(changes)));
+unboundedCalls.forEach((name, table) -> sections.findSection(List.of(name)).ifPresent(section -> table.readState(section, changes, FrameAccumulator.Persistent::readState)));
     }
 
-    /** Appends the complete state of a series that saw only later rows. */
+    /** Is {@link #writeState} for a series with the same calls, which needs neither names nor lengths of sections. */
+void writeUnnamedState(ByteWriter target, KeyChanges changes) { codec.writeRows(target, changes);
+starts.forEach((_, start) -> start.writeState(target, changes, values.history));
+unboundedCalls.forEach((_, table) -> table.writeState(target, changes)); }
+
+/** Appends the {@link #writeUnnamedState} of a series that saw only later rows. */
     void appendState(ByteReader source, KeyChanges changes) {
-        createCodec().appendRows(source, changes);
+        codec.appendRows(source, changes);
         if (longestRange != null) {
             for (int keyId : changes.keyIds()) {
                 values.history.trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
             }
         }
-        readSections(source, changes, FrameAccumulator.Persistent::appendState);
+        starts.forEach((_, start) -> start.readState(source, changes));
+unboundedCalls.forEach((_, table) -> table.readState(source, changes, FrameAccumulator.Persistent::appendState));
     }
 
     void clearKey(int keyId) {
@@ -125,14 +133,7 @@ final class ArgumentSeries {
         columns.forEach(column -> column.accumulators.removeKey(keyId));
     }
 
-    private void readSections(
-            ByteReader source, KeyChanges changes, BiConsumer<FrameAccumulator.Persistent, ByteReader> stateReader) {
-        NamedSections sections = new NamedSections(source);
-        starts.forEach((name, start) -> sections.findSection(List.of(name))
-                .ifPresentOrElse(section -> start.readState(section, changes), () -> start.hideAllRows(changes)));
-        unboundedCalls.forEach((name, table) -> sections.findSection(List.of(name))
-                .ifPresent(section -> table.readState(section, changes, stateReader)));
-    }
+
 
     /** Returns true if the dictionary has grown enough to amortize a {@link #createCompactCopy}. */
     boolean needsCompaction() {
@@ -181,9 +182,7 @@ final class ArgumentSeries {
         }
     }
 
-    private HistoryCodec createCodec() {
-        return new HistoryCodec(runs, values.history, values.createVector(values.type));
-    }
+
 
     private static boolean readsEarlierRows(OverCall call) {
         return call.aggregate().function() != AggregateFunction.LAST_VALUE;

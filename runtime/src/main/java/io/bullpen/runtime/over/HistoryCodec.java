@@ -1,5 +1,8 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.data.StringDictionary;
+import java.util.function.Supplier;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
@@ -20,20 +23,20 @@ final class HistoryCodec {
 
     private final KeyRuns runs;
     private final RowHistory history;
-    private final Vector chunk;
-    private final Vector selected;
-    private final RowIndexes rowIndexes = new RowIndexes();
+    private final StringDictionary dictionary;
+private final Supplier<Vector> chunkBuffer;
+private final Supplier<Vector> selectionBuffer;
+private final Supplier<RowIndexes> rowIndexes;
 
-    /** Creates a codec that overwrites {@code chunk}, which has the type and dictionary of the history's values. */
-    HistoryCodec(KeyRuns runs, RowHistory history, Vector chunk) {
-        this.runs = runs;
-        this.history = history;
-        this.chunk = chunk;
-        selected = new Vector(chunk.getType());
-    }
+/** Creates a codec for values with the type and the dictionary of {@code prototype}. It borrows from {@code runs}. */
+HistoryCodec(KeyRuns runs, RowHistory history, Vector prototype) {
+this.runs = runs; this.history = history; dictionary = prototype.getDictionary();
+chunkBuffer = runs.borrower.bindVector(prototype.getType());
+selectionBuffer = runs.borrower.bindVector(prototype.getType());
+rowIndexes = runs.borrower.bindBuffer(RowIndexes.class, RowIndexes::new); }
 
-    void writeRows(ByteWriter target, KeyChanges changes) {
-        target.writeByte(history.hasValues() ? 1 : 0);
+void writeRows(ByteWriter target, KeyChanges changes) {
+        Vector chunk = borrowChunk(); target.writeByte(history.hasValues() ? 1 : 0);
         int next = 0;
         while (next < changes.size()) {
 
@@ -49,7 +52,7 @@ final class HistoryCodec {
             }
             history.loadRequested(chunk);
             if (history.hasValues()) {
-                VectorCodec.writeRows(target, chunk, rowIndexes.listRows(0, rowCount), rowCount);
+                VectorCodec.writeRows(target, chunk, rowIndexes.get().listRows(0, rowCount), rowCount);
             }
         }
     }
@@ -65,7 +68,7 @@ final class HistoryCodec {
     }
 
     private void readChunks(ByteReader source, KeyChanges changes, boolean keepsEarlierRows) {
-        boolean hasValues = source.readByte() != 0;
+        Vector chunk = borrowChunk(); boolean hasValues = source.readByte() != 0;
         int[] sizes = new int[changes.size()];
         int next = 0;
         while (next < changes.size()) {
@@ -79,12 +82,9 @@ final class HistoryCodec {
                 VectorCodec.readRows(source, chunk, rowCount);
             }
             runs.reserveRows(rowCount);
-            int[] selectedRows = addRuns(changes, sizes, first, next);
-            if (hasValues) {
-                selected.gather(chunk, selectedRows, selectedRows.length);
-            }
-            history.stageBlock(hasValues ? selected : null);
-            history.appendBlock();
+            for (int i = first; i < next; i++) { if (changes.isSelected(i)) { runs.addRun(changes.keyIds()[i], changes.countNewRows(i, sizes[i])); } }
+if (!hasValues) { history.stageBlock(null); } else { history.stageBlock(runs.rowCount == rowCount ? chunk : gatherSelectedRows(changes, sizes, first, next)); }
+history.appendBlock();
             for (int i = first; i < next; i++) {
                 if (changes.isSelected(i) && !(keepsEarlierRows && changes.appendedCounts()[i] == sizes[i])) {
                     history.trimKey(changes.keyIds()[i], sizes[i]);
@@ -93,20 +93,16 @@ final class HistoryCodec {
         }
     }
 
-    /** Adds a run for each selected key of {@code [first, end)} that has new rows, and returns those rows of the chunk. */
-    private int[] addRuns(KeyChanges changes, int[] sizes, int first, int end) {
-        IntArrayList selectedRows = new IntArrayList();
-        int firstRow = 0;
-        for (int i = first; i < end; i++) {
-            int length = changes.countNewRows(i, sizes[i]);
-            if (changes.isSelected(i) && length > 0) {
-                runs.addRun(changes.keyIds()[i], length);
-                for (int row = firstRow; row < firstRow + length; row++) {
-                    selectedRows.add(row);
-                }
-            }
-            firstRow += length;
-        }
-        return selectedRows.toIntArray();
-    }
+private Vector borrowChunk() { chunkBuffer.get().setDictionary(dictionary); return chunkBuffer.get(); }
+
+/** Returns the rows of the selected keys, from the chunk of the keys {@code [first, end)}. */
+private Vector gatherSelectedRows(KeyChanges changes, int[] sizes, int first, int end) {
+IntArrayList rows = new IntArrayList();
+int firstRow = 0;
+for (int i = first; i < end; i++) {
+int endRow = firstRow + changes.countNewRows(i, sizes[i]);
+for (int row = firstRow; changes.isSelected(i) && row < endRow; row++) { rows.add(row); }
+firstRow = endRow; }
+selectionBuffer.get().gather(chunkBuffer.get(), rows.elements(), rows.size());
+return selectionBuffer.get(); }
 }

@@ -32,12 +32,9 @@ final class NamedSections {
     static void writeSection(ByteWriter target, Collection<String> names, Runnable contentWriter) {
         target.writeVarint(names.size());
         names.forEach(target::writeString);
-        writeContents(target, contentWriter);
-    }
+        
 
-    /** Writes the length and the contents of a section. */
-    static void writeContents(ByteWriter target, Runnable contentWriter) {
-        target.writeInt(0);
+    target.writeInt(0);
         int start = target.getLength();
         contentWriter.run();
         ByteWriter.putInt(target.getArray(), start - Integer.BYTES, target.getLength() - start);

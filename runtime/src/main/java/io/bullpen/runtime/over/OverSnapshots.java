@@ -51,8 +51,7 @@ final class OverSnapshots {
         }
         if (times.hasRanges()) {
             NamedSections.writeSection(
-                    target, TIME_SECTION, () -> times.createCodec().writeRows(target, changes));
-        }
+                    target, TIME_SECTION, () -> times.codec.writeRows(target, changes)); } runs.borrower.returnBuffers();
     }
 
     void restoreState(List<ByteSlice> parts, StatefulOperator.KeyFilter filter) {
@@ -72,9 +71,7 @@ final class OverSnapshots {
             }
             if (times.hasRanges()) {
                 sections.findSection(TIME_SECTION)
-                        .ifPresent(section -> times.createCodec().readRows(section, changes));
-            }
-        }
+                        .ifPresent(section -> times.codec.readRows(section, changes)); } } runs.borrower.returnBuffers();
     }
 
     /** Returns all keys if {@code complete}, and otherwise those with rows that have not been written. */

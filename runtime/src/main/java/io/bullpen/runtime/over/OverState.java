@@ -1,5 +1,9 @@
 package io.bullpen.runtime.over;
 
+import java.util.Arrays;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.state.VectorCodec;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.expression.Expression;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * keys:   | key count: varint | values |
- * states: | for each key: row count: varint | retained times | for each argument: length: int32 | state |
+ * states: | for each key: row count: varint | retained times | for each argument: state |
  * </pre>
  */
 final class OverState {
@@ -32,13 +36,16 @@ final class OverState {
     final OverSnapshots snapshots;
 
     private final BoundColumns keyColumns;
+
+/** The same few keys arrive in every step, so they keep their dictionaries and thus their cached IDs. */
+private final Vector[] receivedKeys;
     /** Null unless there is a RANGE frame. */
     private final @Nullable ColumnReader timeColumn;
 
     OverState(PhysicalOperator.Over plan, InputBinder binder) {
         timeColumn = hasRangeFrame(plan) ? binder.bind(PhysicalOperator.TIME) : null;
         keyColumns = new BoundColumns(plan.keys(), binder);
-        runs = new KeyRuns(plan.keys().stream().map(Expression::type).toList(), binder.getPool());
+        receivedKeys = plan.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new); runs = new KeyRuns(plan.keys().stream().map(Expression::type).toList(), binder.getPool());
         times = new TimeRanges(runs);
         snapshots = new OverSnapshots(runs, times, allSeries);
         plan.calls().stream()
@@ -97,17 +104,16 @@ final class OverState {
         }
         KeyChanges changes = new KeyChanges(keyIds, rowCounts, true);
         if (times.hasRanges()) {
-            times.createCodec().writeRows(target, changes);
+            times.codec.writeRows(target, changes);
         }
         for (ArgumentSeries series : allSeries) {
-            NamedSections.writeContents(target, () -> series.writeState(target, changes));
-        }
+            series.writeUnnamedState(target, changes); } runs.borrower.returnBuffers();
     }
 
     /** Returns the IDs that the keys in {@code source} have in this instance. */
     int[] readKeys(ByteReader source) {
         int[] keyIds = new int[source.readVarintAsInt()];
-        runs.internKeys(runs.keys.readKeys(source, keyIds.length), keyIds.length, keyIds);
+        for (Vector column : receivedKeys) { VectorCodec.readRows(source, column, keyIds.length); } runs.internKeys(receivedKeys, keyIds.length, keyIds);
         return keyIds;
     }
 
@@ -122,15 +128,14 @@ final class OverState {
             times.appendState(source, changes);
         }
         for (ArgumentSeries series : allSeries) {
-            series.appendState(new ByteReader(source.readBytes(source.readInt())), changes);
-        }
+            series.appendState(source, changes); } runs.borrower.returnBuffers();
     }
 
     void copyStates(OverState source, int[] sourceKeyIds) {
         ByteWriter states = new ByteWriter();
         source.writeStates(states, sourceKeyIds);
         ByteReader reader = new ByteReader(states.toSlice());
-        appendStates(reader, readKeys(reader));
+        appendStates(reader, readKeys(reader)); Arrays.setAll(receivedKeys, i -> new Vector(receivedKeys[i].getType()));
     }
 
     /** Makes the keys as if they had never had a row, so that snapshots omit them. */

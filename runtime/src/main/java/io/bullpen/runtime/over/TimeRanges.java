@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
 
 /** Finds the positions at which RANGE frames start and end, from the event times of each key. */
 final class TimeRanges {
-    private final KeyRuns runs;
+    final HistoryCodec codec;
+
+private final KeyRuns runs;
     private final RowHistory history;
     private final NavigableMap<Long, Range> rangesByLength = new TreeMap<>();
 
@@ -19,7 +21,7 @@ final class TimeRanges {
 
     TimeRanges(KeyRuns runs) {
         this.runs = runs;
-        history = new RowHistory(runs, RowHistory.UNLIMITED);
+        history = new RowHistory(runs, RowHistory.UNLIMITED); codec = new HistoryCodec(runs, history, new Vector(SqlType.BIGINT));
     }
 
     Range getOrCreateRange(long precedingNanos) {
@@ -50,13 +52,11 @@ final class TimeRanges {
         }
     }
 
-    HistoryCodec createCodec() {
-        return new HistoryCodec(runs, history, new Vector(SqlType.BIGINT));
-    }
+
 
     /** Appends the times of later rows, and discards those that have left the longest frame. */
     void appendState(ByteReader source, KeyChanges changes) {
-        createCodec().appendRows(source, changes);
+        codec.appendRows(source, changes);
         long precedingNanos = rangesByLength.lastKey();
         for (int keyId : changes.keyIds()) {
             int size = history.getKeySize(keyId);

@@ -44,7 +44,8 @@ public final class VectorCodec {
     /** Replaces the rows of {@code target}, and adds strings to its dictionary. */
     public static void readRows(ByteReader source, Vector target, int rowCount) {
         int flags = source.readByte();
-        target.reset(rowCount);
+        target.reset(rowCount); TypeKind kind = target.getType().kind();
+if (flags == 0 && kind != TypeKind.VARCHAR && kind != TypeKind.DOUBLE) { readDifferences(source, target.getWords(), rowCount); return; }
         for (int row = 0; (flags & MARKED) != 0 && row < rowCount; row++) {
             target.setMark(row, source.readByte());
         }
@@ -62,7 +63,9 @@ public final class VectorCodec {
         }
     }
 
-    private static long readWord(ByteReader source, Vector target, int flags, long previousWord) {
+    private static void readDifferences(ByteReader source, long[] words, int rowCount) { long word = 0; for (int row = 0; row < rowCount; row++) { word += source.readVarint(); words[row] = word; } }
+
+private static long readWord(ByteReader source, Vector target, int flags, long previousWord) {
         TypeKind kind = target.getType().kind();
         if (kind == TypeKind.VARCHAR) {
             ByteSlice bytes = source.readSlice();

@@ -10,7 +10,6 @@ import java.util.BitSet;
  * misses in all, and not one per accumulator.
  */
 final class GroupStore {
-    private static final int WORDS_PER_CACHE_LINE = 8;
 
     /** A smaller store has fewer cache lines than a batch has rows. */
     private static final int MIN_PREFETCHED_WORDS = 1 << 12;
