@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,8 @@ final class ArgumentSeries {
     private final KeyRuns runs;
     private final TimeRanges times;
     private final ArgumentValues values;
-    private final HistoryCodec codec; private final int longestFrameRows;
+    private final HistoryCodec codec;
+    private final int longestFrameRows;
     private final TimeRanges.@Nullable Range longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
@@ -62,7 +62,8 @@ final class ArgumentSeries {
                 argument == null ? SqlType.BIGINT : argument.type(),
                 runs,
                 longestRange == null ? longestFrameRows : RowHistory.UNLIMITED);
-        codec = new HistoryCodec(runs, values.history, values.createVector(values.type)); createColumns();
+        codec = new HistoryCodec(runs, values.history, values.createVector(values.type));
+        createColumns();
     }
 
     List<String> listCallNames() {
@@ -106,16 +107,20 @@ final class ArgumentSeries {
     void readState(ByteReader source, KeyChanges changes) {
         codec.readRows(source, changes);
         NamedSections sections = new NamedSections(source);
-starts.forEach((name, start) -> sections.findSection(List.of(name)).ifPresentOrElse(section -> start.readState(section, changes), () -> start.hideAllRows(changes)));
-unboundedCalls.forEach((name, table) -> sections.findSection(List.of(name)).ifPresent(section -> table.readState(section, changes, FrameAccumulator.Persistent::readState)));
+        starts.forEach((name, start) -> sections.findSection(List.of(name))
+                .ifPresentOrElse(section -> start.readState(section, changes), () -> start.hideAllRows(changes)));
+        unboundedCalls.forEach((name, table) -> sections.findSection(List.of(name))
+                .ifPresent(section -> table.readState(section, changes, FrameAccumulator.Persistent::readState)));
     }
 
     /** Is {@link #writeState} for a series with the same calls, which needs neither names nor lengths of sections. */
-void writeUnnamedState(ByteWriter target, KeyChanges changes) { codec.writeRows(target, changes);
-starts.forEach((_, start) -> start.writeState(target, changes, values.history));
-unboundedCalls.forEach((_, table) -> table.writeState(target, changes)); }
+    void writeUnnamedState(ByteWriter target, KeyChanges changes) {
+        codec.writeRows(target, changes);
+        starts.forEach((_, start) -> start.writeState(target, changes, values.history));
+        unboundedCalls.forEach((_, table) -> table.writeState(target, changes));
+    }
 
-/** Appends the {@link #writeUnnamedState} of a series that saw only later rows. */
+    /** Appends the {@link #writeUnnamedState} of a series that saw only later rows. */
     void appendState(ByteReader source, KeyChanges changes) {
         codec.appendRows(source, changes);
         if (longestRange != null) {
@@ -124,7 +129,8 @@ unboundedCalls.forEach((_, table) -> table.writeState(target, changes)); }
             }
         }
         starts.forEach((_, start) -> start.readState(source, changes));
-unboundedCalls.forEach((_, table) -> table.readState(source, changes, FrameAccumulator.Persistent::appendState));
+        unboundedCalls.forEach(
+                (_, table) -> table.readState(source, changes, FrameAccumulator.Persistent::appendState));
     }
 
     void clearKey(int keyId) {
@@ -132,8 +138,6 @@ unboundedCalls.forEach((_, table) -> table.readState(source, changes, FrameAccum
         starts.values().forEach(start -> start.clearKey(keyId));
         columns.forEach(column -> column.accumulators.removeKey(keyId));
     }
-
-
 
     /** Returns true if the dictionary has grown enough to amortize a {@link #createCompactCopy}. */
     boolean needsCompaction() {
@@ -181,8 +185,6 @@ unboundedCalls.forEach((_, table) -> table.readState(source, changes, FrameAccum
             }
         }
     }
-
-
 
     private static boolean readsEarlierRows(OverCall call) {
         return call.aggregate().function() != AggregateFunction.LAST_VALUE;

@@ -37,6 +37,12 @@ final class FrameColumn implements ColumnReader {
         this.bounds = bounds;
         this.earliest = earliest;
         this.aggregates = aggregates;
+        AggregateFunction function = call.aggregate().function();
+        if ((function == AggregateFunction.SUM || function == AggregateFunction.AVG)
+                && values.type.kind() == TypeKind.DOUBLE
+                && !bounds.isUnbounded()) {
+            values.history.enableDoubleSums();
+        }
         accumulators = new AccumulatorTable(call, values);
         resultBuffer = values.runs.borrower.bindVector(call.aggregate().type());
     }
@@ -59,10 +65,7 @@ final class FrameColumn implements ColumnReader {
         return switch (call.aggregate().function()) {
             case LAST_VALUE, LAG -> false;
             case COUNT, FIRST_VALUE -> bounds.isUnbounded();
-            case SUM, AVG ->
-                bounds.isUnbounded()
-                        || values.type.kind() == TypeKind.DOUBLE
-                        || !values.history.canSumInWord(bounds.getMaxFrameRows());
+            case SUM, AVG -> bounds.isUnbounded() || !aggregates.canSum(bounds);
             case MIN, MAX, COUNT_DISTINCT, VAR_POP, VAR_SAMP, EMA -> true;
         };
     }

@@ -1,13 +1,12 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.data.StringDictionary;
-import java.util.function.Supplier;
-
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Supplier;
 
 /**
  * Encodes the rows that were appended to a {@link RowHistory} and are still retained, in chunks of whole keys.
@@ -24,19 +23,23 @@ final class HistoryCodec {
     private final KeyRuns runs;
     private final RowHistory history;
     private final StringDictionary dictionary;
-private final Supplier<Vector> chunkBuffer;
-private final Supplier<Vector> selectionBuffer;
-private final Supplier<RowIndexes> rowIndexes;
+    private final Supplier<Vector> chunkBuffer;
+    private final Supplier<Vector> selectionBuffer;
+    private final Supplier<RowIndexes> rowIndexes;
 
-/** Creates a codec for values with the type and the dictionary of {@code prototype}. It borrows from {@code runs}. */
-HistoryCodec(KeyRuns runs, RowHistory history, Vector prototype) {
-this.runs = runs; this.history = history; dictionary = prototype.getDictionary();
-chunkBuffer = runs.borrower.bindVector(prototype.getType());
-selectionBuffer = runs.borrower.bindVector(prototype.getType());
-rowIndexes = runs.borrower.bindBuffer(RowIndexes.class, RowIndexes::new); }
+    /** Creates a codec for values with the type and the dictionary of {@code prototype}. It borrows from {@code runs}. */
+    HistoryCodec(KeyRuns runs, RowHistory history, Vector prototype) {
+        this.runs = runs;
+        this.history = history;
+        dictionary = prototype.getDictionary();
+        chunkBuffer = runs.borrower.bindVector(prototype.getType());
+        selectionBuffer = runs.borrower.bindVector(prototype.getType());
+        rowIndexes = runs.borrower.bindBuffer(RowIndexes.class, RowIndexes::new);
+    }
 
-void writeRows(ByteWriter target, KeyChanges changes) {
-        Vector chunk = borrowChunk(); target.writeByte(history.hasValues() ? 1 : 0);
+    void writeRows(ByteWriter target, KeyChanges changes) {
+        Vector chunk = borrowChunk();
+        target.writeByte(history.hasValues() ? 1 : 0);
         int next = 0;
         while (next < changes.size()) {
 
@@ -68,7 +71,8 @@ void writeRows(ByteWriter target, KeyChanges changes) {
     }
 
     private void readChunks(ByteReader source, KeyChanges changes, boolean keepsEarlierRows) {
-        Vector chunk = borrowChunk(); boolean hasValues = source.readByte() != 0;
+        Vector chunk = borrowChunk();
+        boolean hasValues = source.readByte() != 0;
         int[] sizes = new int[changes.size()];
         int next = 0;
         while (next < changes.size()) {
@@ -82,9 +86,17 @@ void writeRows(ByteWriter target, KeyChanges changes) {
                 VectorCodec.readRows(source, chunk, rowCount);
             }
             runs.reserveRows(rowCount);
-            for (int i = first; i < next; i++) { if (changes.isSelected(i)) { runs.addRun(changes.keyIds()[i], changes.countNewRows(i, sizes[i])); } }
-if (!hasValues) { history.stageBlock(null); } else { history.stageBlock(runs.rowCount == rowCount ? chunk : gatherSelectedRows(changes, sizes, first, next)); }
-history.appendBlock();
+            for (int i = first; i < next; i++) {
+                if (changes.isSelected(i)) {
+                    runs.addRun(changes.keyIds()[i], changes.countNewRows(i, sizes[i]));
+                }
+            }
+            if (!hasValues) {
+                history.stageBlock(null);
+            } else {
+                history.stageBlock(runs.rowCount == rowCount ? chunk : gatherSelectedRows(changes, sizes, first, next));
+            }
+            history.appendBlock();
             for (int i = first; i < next; i++) {
                 if (changes.isSelected(i) && !(keepsEarlierRows && changes.appendedCounts()[i] == sizes[i])) {
                     history.trimKey(changes.keyIds()[i], sizes[i]);
@@ -93,16 +105,23 @@ history.appendBlock();
         }
     }
 
-private Vector borrowChunk() { chunkBuffer.get().setDictionary(dictionary); return chunkBuffer.get(); }
+    private Vector borrowChunk() {
+        chunkBuffer.get().setDictionary(dictionary);
+        return chunkBuffer.get();
+    }
 
-/** Returns the rows of the selected keys, from the chunk of the keys {@code [first, end)}. */
-private Vector gatherSelectedRows(KeyChanges changes, int[] sizes, int first, int end) {
-IntArrayList rows = new IntArrayList();
-int firstRow = 0;
-for (int i = first; i < end; i++) {
-int endRow = firstRow + changes.countNewRows(i, sizes[i]);
-for (int row = firstRow; changes.isSelected(i) && row < endRow; row++) { rows.add(row); }
-firstRow = endRow; }
-selectionBuffer.get().gather(chunkBuffer.get(), rows.elements(), rows.size());
-return selectionBuffer.get(); }
+    /** Returns the rows of the selected keys, from the chunk of the keys {@code [first, end)}. */
+    private Vector gatherSelectedRows(KeyChanges changes, int[] sizes, int first, int end) {
+        IntArrayList rows = new IntArrayList();
+        int firstRow = 0;
+        for (int i = first; i < end; i++) {
+            int endRow = firstRow + changes.countNewRows(i, sizes[i]);
+            for (int row = firstRow; changes.isSelected(i) && row < endRow; row++) {
+                rows.add(row);
+            }
+            firstRow = endRow;
+        }
+        selectionBuffer.get().gather(chunkBuffer.get(), rows.elements(), rows.size());
+        return selectionBuffer.get();
+    }
 }

@@ -78,7 +78,10 @@ final class KeyRuns {
     }
 
     /** Adds a run, unless it is empty, to a block of restored rows, which has no {@link #finishBlock}. */
-    void addRun(int keyId, int length) { if (length == 0) { return; }
+    void addRun(int keyId, int length) {
+        if (length == 0) {
+            return;
+        }
         Arrays.fill(runsByRow, rowCount, rowCount + length, runCount);
         rowCount += length;
         runKeyIds[runCount++] = keyId;

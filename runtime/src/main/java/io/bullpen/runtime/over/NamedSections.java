@@ -32,9 +32,8 @@ final class NamedSections {
     static void writeSection(ByteWriter target, Collection<String> names, Runnable contentWriter) {
         target.writeVarint(names.size());
         names.forEach(target::writeString);
-        
 
-    target.writeInt(0);
+        target.writeInt(0);
         int start = target.getLength();
         contentWriter.run();
         ByteWriter.putInt(target.getArray(), start - Integer.BYTES, target.getLength() - start);

@@ -50,8 +50,9 @@ final class OverSnapshots {
             NamedSections.writeSection(target, series.listCallNames(), () -> series.writeState(target, changes));
         }
         if (times.hasRanges()) {
-            NamedSections.writeSection(
-                    target, TIME_SECTION, () -> times.codec.writeRows(target, changes)); } runs.borrower.returnBuffers();
+            NamedSections.writeSection(target, TIME_SECTION, () -> times.codec.writeRows(target, changes));
+        }
+        runs.borrower.returnBuffers();
     }
 
     void restoreState(List<ByteSlice> parts, StatefulOperator.KeyFilter filter) {
@@ -70,8 +71,10 @@ final class OverSnapshots {
                 sections.findSection(series.listCallNames()).ifPresent(section -> series.readState(section, changes));
             }
             if (times.hasRanges()) {
-                sections.findSection(TIME_SECTION)
-                        .ifPresent(section -> times.codec.readRows(section, changes)); } } runs.borrower.returnBuffers();
+                sections.findSection(TIME_SECTION).ifPresent(section -> times.codec.readRows(section, changes));
+            }
+        }
+        runs.borrower.returnBuffers();
     }
 
     /** Returns all keys if {@code complete}, and otherwise those with rows that have not been written. */

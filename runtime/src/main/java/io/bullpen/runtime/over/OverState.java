@@ -1,18 +1,17 @@
 package io.bullpen.runtime.over;
 
-import java.util.Arrays;
-import io.bullpen.data.Vector;
-import io.bullpen.runtime.state.VectorCodec;
-
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.state.VectorCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,15 +36,16 @@ final class OverState {
 
     private final BoundColumns keyColumns;
 
-/** The same few keys arrive in every step, so they keep their dictionaries and thus their cached IDs. */
-private final Vector[] receivedKeys;
+    /** The same few keys arrive in every step, so they keep their dictionaries and thus their cached IDs. */
+    private final Vector[] receivedKeys;
     /** Null unless there is a RANGE frame. */
     private final @Nullable ColumnReader timeColumn;
 
     OverState(PhysicalOperator.Over plan, InputBinder binder) {
         timeColumn = hasRangeFrame(plan) ? binder.bind(PhysicalOperator.TIME) : null;
         keyColumns = new BoundColumns(plan.keys(), binder);
-        receivedKeys = plan.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new); runs = new KeyRuns(plan.keys().stream().map(Expression::type).toList(), binder.getPool());
+        receivedKeys = plan.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new);
+        runs = new KeyRuns(plan.keys().stream().map(Expression::type).toList(), binder.getPool());
         times = new TimeRanges(runs);
         snapshots = new OverSnapshots(runs, times, allSeries);
         plan.calls().stream()
@@ -107,13 +107,18 @@ private final Vector[] receivedKeys;
             times.codec.writeRows(target, changes);
         }
         for (ArgumentSeries series : allSeries) {
-            series.writeUnnamedState(target, changes); } runs.borrower.returnBuffers();
+            series.writeUnnamedState(target, changes);
+        }
+        runs.borrower.returnBuffers();
     }
 
     /** Returns the IDs that the keys in {@code source} have in this instance. */
     int[] readKeys(ByteReader source) {
         int[] keyIds = new int[source.readVarintAsInt()];
-        for (Vector column : receivedKeys) { VectorCodec.readRows(source, column, keyIds.length); } runs.internKeys(receivedKeys, keyIds.length, keyIds);
+        for (Vector column : receivedKeys) {
+            VectorCodec.readRows(source, column, keyIds.length);
+        }
+        runs.internKeys(receivedKeys, keyIds.length, keyIds);
         return keyIds;
     }
 
@@ -128,14 +133,17 @@ private final Vector[] receivedKeys;
             times.appendState(source, changes);
         }
         for (ArgumentSeries series : allSeries) {
-            series.appendState(source, changes); } runs.borrower.returnBuffers();
+            series.appendState(source, changes);
+        }
+        runs.borrower.returnBuffers();
     }
 
     void copyStates(OverState source, int[] sourceKeyIds) {
         ByteWriter states = new ByteWriter();
         source.writeStates(states, sourceKeyIds);
         ByteReader reader = new ByteReader(states.toSlice());
-        appendStates(reader, readKeys(reader)); Arrays.setAll(receivedKeys, i -> new Vector(receivedKeys[i].getType()));
+        appendStates(reader, readKeys(reader));
+        Arrays.setAll(receivedKeys, i -> new Vector(receivedKeys[i].getType()));
     }
 
     /** Makes the keys as if they had never had a row, so that snapshots omit them. */

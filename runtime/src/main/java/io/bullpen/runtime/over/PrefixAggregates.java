@@ -1,12 +1,13 @@
 package io.bullpen.runtime.over;
 
 import io.bullpen.data.Decimals;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.expression.MagnitudeBounds;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.Supplier;
 
-/** COUNT, and SUM and AVG of exact numbers, as differences of prefix sums. Requires that each sum fits a word. */
+/** COUNT, SUM and AVG of bounded frames, as differences of prefix sums. The last two require {@link #canSum}. */
 final class PrefixAggregates {
     /** Outweighs three rounding errors, and so moves a tie away from zero. */
     private static final double TIE_FACTOR = 1 + 0x1p-51;
@@ -15,6 +16,7 @@ final class PrefixAggregates {
     private static final double MAX_DIVIDEND = 0x1p49;
 
     private final ArgumentValues values;
+    private final boolean sumsDoubles;
     private final Supplier<Counts> countBuffer;
 
     /** The number of values in each frame that was last counted. */
@@ -24,7 +26,13 @@ final class PrefixAggregates {
 
     PrefixAggregates(ArgumentValues values) {
         this.values = values;
+        sumsDoubles = values.type.kind() == TypeKind.DOUBLE;
         countBuffer = values.runs.borrower.bindBuffer(Counts.class, Counts::new);
+    }
+
+    boolean canSum(FrameBounds bounds) {
+        long rowCount = bounds.getMaxFrameRows();
+        return sumsDoubles ? values.history.canSumDoubles(rowCount) : values.history.canSumInWord(rowCount);
     }
 
     void computeCounts(FrameBounds bounds, long[] target) {
@@ -37,7 +45,11 @@ final class PrefixAggregates {
     void computeSums(FrameBounds bounds, Vector target) {
         int[] starts = bounds.computeStarts();
         int[] counts = countValues(bounds, starts, target.getWords());
-        values.history.sumWords(starts, bounds.findPeerEnds(), target.getWords());
+        if (sumsDoubles) {
+            values.history.sumDoubles(starts, bounds.findPeerEnds(), target.getWords());
+        } else {
+            values.history.sumWords(starts, bounds.findPeerEnds(), target.getWords());
+        }
         for (int row = 0; values.history.hasNulls() && row < values.runs.rowCount; row++) {
             if (counts[row] == 0) {
                 target.setMark(row, Vector.NULL);
@@ -51,6 +63,10 @@ final class PrefixAggregates {
         long[] sums = target.getWords();
         int[] counts = countBuffer.get().elements;
         int rowCount = values.runs.rowCount;
+        if (sumsDoubles) {
+            divideDoubles(sums, counts, rowCount);
+            return;
+        }
         int scale = values.type.scale();
         long multiplier = Decimals.getPowerOfTen(target.getType().scale() - scale);
         if (MagnitudeBounds.computeIntegerBound(sums, rowCount) * (double) multiplier < MAX_DIVIDEND) {
@@ -79,6 +95,12 @@ final class PrefixAggregates {
             }
         }
         return counts;
+    }
+
+    private static void divideDoubles(long[] sums, int[] counts, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            sums[row] = Double.doubleToRawLongBits(Double.longBitsToDouble(sums[row]) / counts[row]);
+        }
     }
 
     /** Rounds half up. Processors have vector instructions to divide doubles, but none to divide integers. */

@@ -62,8 +62,13 @@ final class PrefixLane {
         headField = records.allocateField();
     }
 
-    void releaseField() {
-        records.releaseField(headField);
+    void releaseStorage() {
+        if (isActive()) {
+            records.releaseField(headField);
+        }
+        headField = INACTIVE;
+        narrowEntries = new int[0];
+        wideEntries = new long[0];
     }
 
     /** Makes the addresses below {@code addressLimit} valid. New entries are 0. */

@@ -5,6 +5,7 @@ import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The latest values of one argument for each key. A ring of n rows has n + 1 prefix sums, so the sum of any frame is a
  * difference of two entries. So is a single value of any type, because the sums wrap around. The NULL count and the
  * high word have lanes of their own at the same addresses, which exist from the first row that needs them.
+ * Sums of doubles use two more lanes, for their {@link DoubleDigits}.
  *
  * <p>A block is staged, then read, then appended. So a ring needs no room for the block, and results can be lazy.
  *
@@ -27,11 +29,14 @@ final class RowHistory {
     private final PrefixLane words;
     private final PrefixLane nulls;
     private final PrefixLane highWords;
+    private final PrefixLane upperDigits;
+    private final PrefixLane lowerDigits;
     private final int maxSize;
     private final RingPool pool;
     private final IntArrayList growingRuns = new IntArrayList();
     private final Supplier<BlockAddresses> blockAddresses;
     private final Supplier<Vector> laneBuffer;
+    private final Supplier<Vector> digitBuffer;
     private final Supplier<Requests> requestBuffer;
 
     private int requestedCount;
@@ -39,6 +44,9 @@ final class RowHistory {
     private PrefixLane[] activeLanes = {};
 
     private long maxMagnitude;
+
+    /** Null unless doubles are summed, and every value so far has had digits. */
+    private @Nullable DoubleDigits doubleDigits;
 
     private static final class Requests {
         /** For each value that {@link #requestValues} has listed, the address before it and the address after it. */
@@ -52,11 +60,19 @@ final class RowHistory {
         words = new PrefixLane(runs);
         nulls = new PrefixLane(runs);
         highWords = new PrefixLane(runs);
-        highWords.widenEntries(rings);
+        upperDigits = new PrefixLane(runs);
+        lowerDigits = new PrefixLane(runs);
+        Stream.of(highWords, upperDigits, lowerDigits).forEach(lane -> lane.widenEntries(rings));
         pool = new RingPool(maxSize + 1);
         blockAddresses = runs.borrower.bindBuffer(BlockAddresses.class, BlockAddresses::new);
+        digitBuffer = runs.borrower.bindVector(SqlType.BIGINT);
         requestBuffer = runs.borrower.bindBuffer(Requests.class, Requests::new);
         laneBuffer = runs.borrower.bindVector(SqlType.BIGINT);
+    }
+
+    /** Adds two lanes for {@link #sumDoubles}, before the first row. */
+    void enableDoubleSums() {
+        doubleDigits = new DoubleDigits(maxSize);
     }
 
     /** Makes {@code values} the rows of the current block. It is null if rows are only counted. */
@@ -105,9 +121,22 @@ final class RowHistory {
         return !highWords.isActive() && maxMagnitude < Long.MAX_VALUE / rowCount;
     }
 
+    /** Returns true if {@link #sumDoubles} is exact for frames of {@code rowCount} rows. */
+    boolean canSumDoubles(long rowCount) {
+        return doubleDigits != null && rowCount <= doubleDigits.getMaxFrameRows();
+    }
+
     /** Sums each row's positions {@code [starts[row], ends[row])}. If {@code ends} is null, the row is the last. */
     void sumWords(int[] starts, int @Nullable [] ends, long[] target) {
         sumFrames(words, starts, ends, target);
+    }
+
+    /** Is {@link #sumWords} for doubles. Requires {@link #canSumDoubles}. */
+    void sumDoubles(int[] starts, int @Nullable [] ends, long[] target) {
+        long[] lowerSums = borrowWords(runs.rowCount);
+        sumFrames(upperDigits, starts, ends, target);
+        sumFrames(lowerDigits, starts, ends, lowerSums);
+        Objects.requireNonNull(doubleDigits).combineSums(target, lowerSums, runs.rowCount);
     }
 
     /** Is {@link #sumWords} for the number of NULLs. Requires {@link #hasNulls}. */
@@ -197,7 +226,7 @@ final class RowHistory {
     /** Frees this history's part of the key records, after which it must not be used. */
     void releaseFields() {
         rings.releaseFields();
-        Arrays.stream(activeLanes).forEach(PrefixLane::releaseField);
+        Arrays.stream(activeLanes).forEach(PrefixLane::releaseStorage);
     }
 
     long getRetainedBytes() {
@@ -221,6 +250,25 @@ final class RowHistory {
             words.widenEntries(rings);
         }
         stageLane(words, presentWords);
+        if (doubleDigits != null) {
+            stageDigits(doubleDigits, presentWords);
+        }
+    }
+
+    private void stageDigits(DoubleDigits digits, long[] presentWords) {
+        // The upper digits may replace presentWords.
+        long[] upper = borrowWords(runs.rowCount);
+        Vector lower = digitBuffer.get();
+        lower.reset(runs.rowCount);
+        if (digits.trySplitValues(presentWords, runs.rowCount, upper, lower.getWords())) {
+            stageLane(upperDigits, upper);
+            stageLane(lowerDigits, lower.getWords());
+        } else {
+            doubleDigits = null;
+            upperDigits.releaseStorage();
+            lowerDigits.releaseStorage();
+            updateActiveLanes();
+        }
     }
 
     private void stageNulls(Vector values) {
@@ -242,13 +290,17 @@ final class RowHistory {
     private void stageLane(PrefixLane lane, long[] laneWords) {
         if (!lane.isActive()) {
             lane.allocateField();
-            activeLanes = Stream.of(words, nulls, highWords)
-                    .filter(PrefixLane::isActive)
-                    .toArray(PrefixLane[]::new);
+            updateActiveLanes();
         }
         int blockAddress = pool.reserveBlock(runs.rowCount);
         lane.ensureAddresses(pool.getAddressLimit());
         lane.stageWords(laneWords, blockAddress);
+    }
+
+    private void updateActiveLanes() {
+        activeLanes = Stream.of(words, nulls, highWords, upperDigits, lowerDigits)
+                .filter(PrefixLane::isActive)
+                .toArray(PrefixLane[]::new);
     }
 
     private void sumFrames(PrefixLane lane, int[] starts, int @Nullable [] ends, long[] target) {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 final class TimeRanges {
     final HistoryCodec codec;
 
-private final KeyRuns runs;
+    private final KeyRuns runs;
     private final RowHistory history;
     private final NavigableMap<Long, Range> rangesByLength = new TreeMap<>();
 
@@ -21,7 +21,8 @@ private final KeyRuns runs;
 
     TimeRanges(KeyRuns runs) {
         this.runs = runs;
-        history = new RowHistory(runs, RowHistory.UNLIMITED); codec = new HistoryCodec(runs, history, new Vector(SqlType.BIGINT));
+        history = new RowHistory(runs, RowHistory.UNLIMITED);
+        codec = new HistoryCodec(runs, history, new Vector(SqlType.BIGINT));
     }
 
     Range getOrCreateRange(long precedingNanos) {
@@ -51,8 +52,6 @@ private final KeyRuns runs;
             history.trimKey(runs.runKeyIds[run], longest.countLastFrame(run));
         }
     }
-
-
 
     /** Appends the times of later rows, and discards those that have left the longest frame. */
     void appendState(ByteReader source, KeyChanges changes) {

@@ -44,8 +44,12 @@ public final class VectorCodec {
     /** Replaces the rows of {@code target}, and adds strings to its dictionary. */
     public static void readRows(ByteReader source, Vector target, int rowCount) {
         int flags = source.readByte();
-        target.reset(rowCount); TypeKind kind = target.getType().kind();
-if (flags == 0 && kind != TypeKind.VARCHAR && kind != TypeKind.DOUBLE) { readDifferences(source, target.getWords(), rowCount); return; }
+        target.reset(rowCount);
+        TypeKind kind = target.getType().kind();
+        if (flags == 0 && kind != TypeKind.VARCHAR && kind != TypeKind.DOUBLE) {
+            readDifferences(source, target.getWords(), rowCount);
+            return;
+        }
         for (int row = 0; (flags & MARKED) != 0 && row < rowCount; row++) {
             target.setMark(row, source.readByte());
         }
@@ -63,9 +67,15 @@ if (flags == 0 && kind != TypeKind.VARCHAR && kind != TypeKind.DOUBLE) { readDif
         }
     }
 
-    private static void readDifferences(ByteReader source, long[] words, int rowCount) { long word = 0; for (int row = 0; row < rowCount; row++) { word += source.readVarint(); words[row] = word; } }
+    private static void readDifferences(ByteReader source, long[] words, int rowCount) {
+        long word = 0;
+        for (int row = 0; row < rowCount; row++) {
+            word += source.readVarint();
+            words[row] = word;
+        }
+    }
 
-private static long readWord(ByteReader source, Vector target, int flags, long previousWord) {
+    private static long readWord(ByteReader source, Vector target, int flags, long previousWord) {
         TypeKind kind = target.getType().kind();
         if (kind == TypeKind.VARCHAR) {
             ByteSlice bytes = source.readSlice();

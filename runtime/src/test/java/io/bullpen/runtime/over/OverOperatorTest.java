@@ -108,6 +108,27 @@ class OverOperatorTest {
     }
 
     @Test
+    void sumsDoublesExactlyBeforeAndAfterTheyLeaveTheFixedPointFormat() {
+        ColumnReference argument = ARGUMENTS.getFirst();
+        Random random = new Random(1);
+        for (int frameRows : new int[] {1, 3, 64, 255}) {
+            for (int direction = -1; direction <= 1; direction++) {
+                OperatorHarness<OverOperator> harness = createHarness(OverPlans.createCall(
+                        AggregateFunction.SUM, argument, new Frame(Frame.Unit.ROWS, frameRows - 1), 0));
+                List<BigDecimal> prefixSums = new ArrayList<>(List.of(BigDecimal.ZERO));
+                for (int row = 0; row < 3_000; row++) {
+                    double value = Math.scalb(random.nextDouble(-0.1, 1), direction * random.nextInt(1 + row / 80));
+                    prefixSums.add(prefixSums.getLast().add(new BigDecimal(value)));
+                    harness.feedRows(List.of(Map.of(argument.name(), value)));
+                    BigDecimal expected =
+                            prefixSums.getLast().subtract(prefixSums.get(Math.max(0, row + 1 - frameRows)));
+                    assertThat(harness.finishStep(STEP).getFirst().getLast()).isEqualTo(expected.doubleValue());
+                }
+            }
+        }
+    }
+
+    @Test
     void releasesStringsThatLeftTheFrames() {
         OperatorHarness<OverOperator> harness = createHarness(
                 OverPlans.createCall(AggregateFunction.MIN, TEXT, new Frame(Frame.Unit.ROWS, 2), 0),
