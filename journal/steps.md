@@ -59,7 +59,7 @@ each other.
 | Counts along the tree | 18 | 1,194 | 5,994 |
 
 The tree costs up to four more network hops per stage. In return, two workers need a connection only if they exchange
-rows or are neighbors in the tree.
+rows or are neighbors in the tree. A grid later replaced it (`shuffle.md`).
 
 A link that reconnects can lose one announcement and deliver the next. The receiver would then merge two steps into one
 and commit without the rows that others sent for the first. A task therefore ignores an announcement out of sequence.

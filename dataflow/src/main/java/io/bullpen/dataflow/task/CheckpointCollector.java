@@ -24,12 +24,10 @@ final class CheckpointCollector {
         openedMillis = context.scope().getElapsedMillis();
     }
 
-    /** Returns true if the step that ends at {@code end} should be a checkpoint. An urgent one ignores the interval. */
-    boolean isDue(Position end, boolean urgent) {
+    /** Returns true if a checkpoint at {@code end} is possible, and the last one began {@code intervalMillis} ago. */
+    boolean isDue(Position end, long intervalMillis) {
         long elapsedMillis = context.scope().getElapsedMillis() - openedMillis;
-        return !open
-                && end.isAbove(position)
-                && (urgent || elapsedMillis >= context.getSettings().checkpointIntervalMillis());
+        return !open && end.isAbove(position) && elapsedMillis >= intervalMillis;
     }
 
     void openCheckpoint(Position end) {

@@ -146,8 +146,14 @@ final class Sequencer {
         return requiresWholeTimestamps ? Position.atTime(limit.timeNanos() + 1) : limit;
     }
 
+    /** A pending merge needs a checkpoint at once. Any other one waits a little for a step that closes no windows. */
     private boolean isCheckpointDue(Position end) {
-        return checkpoints.isDue(end, end.equals(stop) && !context.dataflow().primary());
+        if (end.equals(stop) && !context.dataflow().primary()) {
+            return checkpoints.isDue(end, 0);
+        }
+        long checkpointIntervalMillis = context.getSettings().checkpointIntervalMillis();
+        return checkpoints.isDue(
+                end, checkpointIntervalMillis + (passesWholeSecond(end) ? checkpointIntervalMillis / 5 : 0));
     }
 
     private void startStep(Position end, boolean full) {
