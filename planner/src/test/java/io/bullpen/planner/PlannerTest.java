@@ -22,6 +22,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
     @Test
+    void equalPartitionsOfDifferentQueriesHaveDifferentWriters() throws IOException {
+        List<StandingQuery> queries = new TestCatalog("").createQueries(TestCatalog.readWorkload("firehose"), 0);
+
+        assertThat(queries)
+                .filteredOn(query -> query.partitionCount() >= 4)
+                .extracting(query -> query.getWriterTask(0, 4))
+                .containsOnly(0, 1, 2, 3);
+    }
+
+    @Test
     void planWithoutQueriesOnlyScans() throws IOException {
         assertThat(new TestCatalog("").buildPlan(List.of()).nodes())
                 .extracting(PhysicalNode::operator)

@@ -57,11 +57,19 @@ public record StandingQuery(
     }
 
     /**
-     * Returns the task that writes {@code output}: one of those that own the output's key groups. All versions of a
-     * query have the same writer, because two writers could commit consecutive steps out of order.
+     * Returns the task that writes {@code output}. All versions of a query have the same writer, because two writers
+     * could commit consecutive steps out of order.
+     *
+     * <p>The name rotates the writers, so that the results of different queries for one hot key have different ones.
+     * A partitioned source keeps a writer among the owners of the output's key groups, so that no row changes task.
      */
     public int getWriterTask(int output, int taskCount) {
+        if (taskCount <= 1) {
+            return 0;
+        }
         int firstTask = KeyGroups.getOwner(KeyGroups.getFirst(Math.max(output, 0), partitionCount), taskCount);
-        return firstTask + Math.floorMod(name.hashCode(), Math.max(1, taskCount / partitionCount));
+        int rotationLimit =
+                plan.findStream().partitioning() == null ? taskCount : Math.max(1, taskCount / partitionCount);
+        return (firstTask + Math.floorMod(name.hashCode(), rotationLimit)) % taskCount;
     }
 }
