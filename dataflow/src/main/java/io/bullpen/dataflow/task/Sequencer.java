@@ -120,7 +120,8 @@ final class Sequencer {
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
         } else if (backlogged || passesWholeSecond(limit) || context.scope().getElapsedMillis() >= nextStepMillis) {
-            startStep(alignToTimestamp(limit), backlogged);
+            // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
+            startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
         }
     }
 

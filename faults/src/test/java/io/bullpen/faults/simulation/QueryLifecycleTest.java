@@ -60,6 +60,29 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(getCatalog().version()).isEqualTo(version + 1);
     }
 
+    /** A RANGE frame needs steps of whole timestamps, but the earlier generation has committed a part of one. */
+    @Test
+    void repeatsNoRowWhenARangeFrameIsAddedDuringAReplay() {
+        int rowCount = 100_000;
+        startCluster("off");
+        for (int index = 0; index < rowCount; index++) {
+            appendEvent(0, 1000);
+        }
+        appendEvent(0, 0);
+        appendEvent(1, 0);
+        simulator.runUntil(() -> countRecords("bullpen.results.totals") > 10_000, 20_000);
+        cluster.getProcess("worker").kill();
+        simulator.runFor(100);
+        assertThat(countRecords("bullpen.results.totals")).isBetween(10_000, rowCount - 1);
+
+        cluster.startWorker("worker", 2);
+        cluster.getProcess("worker").delayRequests("events", 5000);
+        execute("CREATE QUERY ranged AS " + TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '1' SECOND"));
+        simulator.runFor(8000);
+
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(rowCount);
+    }
+
     /** The delay shifts the steps of the two dataflows against each other, so that either one is ahead. */
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 60, 90, 120, 150, 180, 210})
