@@ -1,6 +1,8 @@
 package io.bullpen.simulation;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.EncodedRecords;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
@@ -82,6 +84,16 @@ public final class SimulatedLog {
             Map<String, ByteSlice> headers) {
         getPartition(partition)
                 .appendEntry(new SimulatedPartition.Entry(simulator.getEpochMillis(), key, value, headers));
+    }
+
+    /** Appends a value in a transaction of its own, which commits or aborts after {@code durationMillis}. */
+    public void appendTransaction(LogPartition partition, ByteSlice value, long durationMillis, boolean committed) {
+        ByteWriter records = new ByteWriter();
+        EncodedRecords.appendRecord(records, null, value);
+        SimulatedPartition target = getPartition(partition);
+        long transactionId = nextId++;
+        target.appendRecords(transactionId, simulator.getEpochMillis(), records.toSlice());
+        simulator.schedule(durationMillis, () -> target.appendMarker(transactionId, committed));
     }
 
     /** Returns the offsets of each partition, or none if the topic does not exist. It takes no simulated time. */

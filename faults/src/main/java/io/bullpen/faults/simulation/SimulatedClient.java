@@ -36,6 +36,11 @@ final class SimulatedClient {
             "SELECT name, event_time, AVG(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS v FROM events",
             "SELECT name, event_time, MAX(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 40 PRECEDING) AS v FROM events WHERE amount < 8",
             "SELECT event_time, SUM(100 / amount) OVER (ORDER BY event_time ROWS 5 PRECEDING) AS v FROM events",
+            "SELECT name, LAG(amount, 2) OVER (PARTITION BY name ORDER BY event_time) AS v FROM events",
+            "SELECT name, SUM(amount / 7e0) OVER (PARTITION BY name ORDER BY event_time RANGE INTERVAL '2' SECOND PRECEDING) AS v FROM events",
+            "SELECT name, COUNT(amount) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS v FROM events",
+            "SELECT name, window_end, LAST_VALUE(amount) AS l, AVG(amount / 7e0) AS a, MIN(amount) AS m FROM " + HOP
+                    + " GROUP BY name, window_start, window_end",
             "SELECT e.name, event_time, category FROM events e JOIN names n ON e.name = n.name WHERE amount > 4",
             "SELECT name, window_end, FIRST_VALUE(amount) AS f, COUNT(*) AS c FROM " + TUMBLE
                     + " GROUP BY name, window_start, window_end",

@@ -15,12 +15,14 @@ import java.util.random.RandomGenerator;
 final class SimulatedFeed {
     static final String TOPIC = "events";
     static final int KEY_COUNT = 8;
+    private static final int MAX_TRANSACTION_MILLIS = 2000;
 
     private final Simulator simulator;
     private final SimulatedLog log;
     private final RandomGenerator random;
     private final int timeResolutionMillis;
     private final boolean sendsMostlyHeartbeats;
+    private final boolean usesTransactions;
     private final List<Long> pausedUntilMillis = new ArrayList<>();
 
     SimulatedFeed(Simulator simulator, SimulatedLog log) {
@@ -29,6 +31,7 @@ final class SimulatedFeed {
         random = simulator.getRandom();
         timeResolutionMillis = random.nextBoolean() ? 1 : 500;
         sendsMostlyHeartbeats = random.nextInt(5) == 0;
+        usesTransactions = random.nextInt(3) == 0;
         for (int count = random.nextInt(1, 6); count > 0; count--) {
             addPartition();
         }
@@ -72,7 +75,16 @@ final class SimulatedFeed {
                         null,
                         null,
                         Map.of(RecordClassifier.HEARTBEAT_HEADER, ByteSlice.ofUtf8(time.toString())));
-            default -> log.appendRecord(partition, null, ByteSlice.ofUtf8(row), Map.of());
+            default -> appendRow(partition, ByteSlice.ofUtf8(row));
+        }
+    }
+
+    /** An open transaction blocks readers below the partition's end, and an aborted one leaves a gap in the offsets. */
+    private void appendRow(LogPartition partition, ByteSlice row) {
+        if (usesTransactions && random.nextInt(5) == 0) {
+            log.appendTransaction(partition, row, random.nextInt(MAX_TRANSACTION_MILLIS), random.nextBoolean());
+        } else {
+            log.appendRecord(partition, null, row, Map.of());
         }
     }
 }
