@@ -19,8 +19,18 @@ These were made by reasoning; the alternatives were not built.
 | Which task is the busiest? | With a load per task, `single` looks free on a task that has slack, until a rescaling moves it. | Add the busiest share of every operator. |
 | Can a query switch alone? | An exchange stays while one query uses it, so no single switch removes it. | All windows with one routing switch together. |
 
-Not built: a parallelism between one task and all, and placing state by a subset of its key. Both would be permanent for
-a query. A two-phase window does aggregate after an existing exchange by part of its key, by rule and not by cost.
+## Routing key and parallelism
+
+Both are permanent for a query, because they place its state. They were first fixed by rule, and are now priced (b4b8df4).
+
+| question | rejected by reasoning | chosen |
+| --- | --- | --- |
+| Which parts of a key? | All subsets: each costs one plan per `CREATE QUERY`. | Single keys, and the parts that running queries route by. A part has no less skew than the whole, so it wins only by sharing. |
+| How is "8 tasks" stored? | A list of tasks would change with every rescaling. | Eight evenly spaced key groups, by masking the hash. Checkpoints and recovery did not change. |
+| Are messages priced? | At a guessed 15 µs each, the first moving average on 200 tasks would take 32 of them, and all later queries would share that exchange. | No. All exchanges of a stage share their messages, so only the fan-out per row counts. |
+
+So the model limits parallelism only when very few readers feed very many tasks. Tests show those choices, and equal output
+under random placements. The gain of neither choice was timed on a cluster.
 
 ## Calibration
 
@@ -56,10 +66,33 @@ event on the busiest task, measured and (predicted). Checksums were equal within
 The model picked the cheapest each time, but its small prices were too low by a factor of up to four. These predictions
 precede the second fix below. The other planned cells timed out on the loaded machine.
 
-On real processes (`docs/planner.md`), `auto` reached 90% to 102% of the best forced rate, and 84% to 104% of the best
-events per CPU-second. That is weak evidence. `single` was the fastest in four of the six window cells, although its busiest
-task does several times the operator work. Probably one query at under 3.2 million events/s does not saturate a task, and
-compilation dominates such short runs; that was not profiled. Longer runs on more tasks are still needed.
+### Second calibration
+
+`bench-graph --partitioning STRATEGY --warm-up-seconds 4 --seconds 5` at 648f4e1 and 2M events/s, with 19 runs at a time on
+32 vCPUs. Cells are again ns per event and stage.
+
+| query | keys | tasks | `key` | `two-phase` | `single` | `time` |
+| --- | --- | --- | --- | --- | --- | --- |
+| bars | 100 | 4 | 82 + 22 | 11 + 2 | | |
+| bars | 40,000 | 4 | 61 + 44 | 55 + 10 | 45 + 44 | |
+| bars | 40,000 | 16 | 69 + 51 | 75 + 14 | | |
+| VWAP | 40,000 | 4 | 63 + 17 | 18 + 1 | 49 + 16 | |
+| VWAP | 40,000 | 16 | 53 + 18 | 32 + 1 | | |
+| moving average | 100 | 4 | 25 + 92 | | | 23 + 48 + 5 + 64 |
+| moving average | 40,000 | 4 | 35 + 111 | | 34 + 125 | over the 30 s limit |
+| moving average | 40,000 | 16 | 45 + 108 | | | likewise |
+
+Sending rose from 12 to 20 ns, a join fell from 12 to 7, a boundary from 2,000 to 1,400, and the pass over a slice for its tail
+rose from 6 to 20. Four other constants moved by about a tenth. The windows' first stage under `key` costs 53 to 82 ns, twice
+that of the moving average, and I did not find out why. I took the lower figure, because on real processes `key` and
+`two-phase` differed by only about 30 ns per event for VWAP. No choice in the planner's tests changed.
+
+### On real processes
+
+The first table used a new cluster and feed for each cell, and 20 million events. `auto` reached 90% to 102% of the best rate,
+but `single` was the fastest in four of six window cells, which showed that compilation dominated. The comparison now keeps
+one cluster and log per layout, and repeats each strategy. With 40 million events, a run took 4 to 15 s, `auto` reached 93% to
+108%, and `single` won no cell. The 93% compared two runs of the same strategy, so later rounds now reverse their order.
 
 ## What failed
 

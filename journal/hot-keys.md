@@ -38,7 +38,32 @@ collide, and their shares come from about 19 samples each. Rows of the busiest t
 | real cluster, basic, 50% | 16 / 200 | 1.07 / 1.36 | not run |
 
 0.04 stayed. It doubles the combiners' time for `standard.sql` on 200 tasks, from 241 to 472 ns per event of about
-3,600, and gains little there. What causes the remaining 1.45 was not investigated.
+3,600, and gains little there.
+
+## Layers
+
+200 real workers gave 1.51 for an 8% key. The rows of each of 200 tasks in `bench-graph` showed three causes:
+
+- Every third task had about 0.2 more. Those are the 64 readers, so some pane runs before the exchange.
+- The hottest key's tasks had about 0.15 more, and one run of some twenty tasks 0.25 more. Ranges follow rows, but a key in
+  many watchlists has more work per row.
+- Shares come from 190 sampled rows per task.
+
+I expected sampling noise to be a large part, but 16 times the sample gained little at 8%. Weighting a key by its work would
+need the plan and the selectivity of conditions on aggregates, so it was not built. Layers need neither: with L of them, a
+key's range is L times as wide, and a task averages L keys. These runs cover 2 s at 2M events/s of `standard.sql`, with the
+two constants changed by a patch that was not kept.
+
+| layers | sampled rows per task | 8% key | 50% key | ns per event at 8%, compilation included |
+| --- | --- | --- | --- | --- |
+| 1 | 190 | 1.45 | 1.42 | 3,503 |
+| 1 | 3,000 | 1.40 | 1.28 | 3,423 |
+| 2 | 190 | 1.38 | 1.26 | 3,536 |
+| 2 | 800 | 1.26 | 1.19 | 3,476 |
+| 4 | 190 | 1.32 | 1.23 | 3,568 |
+
+Four layers stayed (9c29166), because a larger sample loads the coordinator's one thread. They make up to keys plus four times
+tasks slices. The readers' pane remains, and real processes at 500,000 events/s still give 1.44.
 
 ## Cost
 
@@ -67,7 +92,7 @@ With a single symbol and `basic.sql`, the busiest task took 115, 68, 32 and 9.4 
 
 - A new hot symbol causes two or three plan versions, because the two-second sample passes through a mixture. With 8 tasks,
   `basic.sql` at 50,000/s and a 50% symbol that changed every 15 s, one minute had 7 versions, a balance of 1.17 and a worst
-  latency of 280 ms. That latency is not measured with 300 queries.
+  latency of 280 ms. With 300 queries latency stayed below 600 ms.
 - With one `OVER` operator and 200 tasks, the busiest task uses twice the mean CPU time although rows are even. The combining
   stage costs about 28 ns per event in all, so the hottest key's combiner is the likely cause. A two-level scan would divide it.
 - A bounded `RANGE` frame is never split automatically, because its row count is unknown to the planner.

@@ -43,6 +43,29 @@ technique, and a shared misunderstanding of them would go unnoticed. Queries sha
 A fixed number of queries per pass would suit either `standard.sql` or `firehose.sql`, but not both. So a pass starts
 with all queries, and drops half of them whenever the heap is 60% full after a collection.
 
+## Samples of long runs
+
+A sample took 150 to 250 ns per source event on 32 vCPUs, so ten minutes at 2M events/s could not be verified in time. It also
+compared as few as 49 rows. Every record was decoded and evaluated for every query, the stages waited for each other, and the
+key that was always included was the first one read, so often a frequent one.
+
+| version | events | seconds, on 32 vCPUs |
+| --- | --- | --- |
+| ffb12cd: keys drawn within a budget of rows; a cache from key columns to queries; scan, operators and comparison overlap | 100M | 14 in `bench`; 15 in a new JVM, using 212 CPU-seconds |
+| 9255261: plus unsampled Avro records checked in place, and stateless operators in parallel chunks | 110M | 7 in `bench`; 11 in a new JVM with three queries, using 135 CPU-seconds |
+| the same, for the unfiltered moving average, bars and hopping VWAP | 110M | 15 in a new JVM |
+| later commits | 110M; 250M | 10; 14 in `bench` |
+
+Each is one run with its own random queries, and the changes within a commit were not timed separately.
+
+The first cache was a `ConcurrentHashMap` of boxed values. Its cache misses were 28% of a profile on a loaded machine. A
+direct-mapped array of 64-bit hashes took 10% to 12%. I had also expected boxed decoding to cost about 300 ns and so to be
+affordable, but the first version used 2 µs of CPU per event in all. `AvroScanner` is a second reader of Avro within the
+reference. To keep that safe it only ever says "certainly valid", leaves every doubt to the decoder, and is fuzzed against it.
+
+One query still runs on one thread, at 1 to 3 µs per sampled row. The smallest sample of a VWAP by sector is a whole sector,
+so such a query without a filter sets the time of a long verification. JSON records are all decoded.
+
 ## DuckDB
 
 One grammar yields each random query in both dialects. Windows become a range join with a list of all windows, and exact
