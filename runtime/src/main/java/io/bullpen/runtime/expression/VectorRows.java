@@ -141,7 +141,7 @@ public final class VectorRows {
         result.setMark(row, Vector.toMark(error));
     }
 
-    private static int compareStrings(StringDictionary left, int leftCode, StringDictionary right, int rightCode) {
+    public static int compareStrings(StringDictionary left, int leftCode, StringDictionary right, int rightCode) {
         int leftOffset = left.getOffset(leftCode);
         int rightOffset = right.getOffset(rightCode);
         return Arrays.compareUnsigned(

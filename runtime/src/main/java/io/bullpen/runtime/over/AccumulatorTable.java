@@ -29,13 +29,13 @@ final class AccumulatorTable {
         accumulatorBytes -= measureRuns();
         for (int run = 0; starts != null && run < runs.runCount; run++) {
             if (isSelected.test(run)) {
-                requestPositions(run, starts);
+                getOrCreateAccumulator(runs.runKeyIds[run]).requestPositions(values, run, starts);
             }
         }
         values.loadRequested();
         for (int run = 0; run < runs.runCount; run++) {
             if (isSelected.test(run)) {
-                computeRun(run, starts, ends, target);
+                getOrCreateAccumulator(runs.runKeyIds[run]).computeRun(values, run, starts, ends, target);
             }
         }
         accumulatorBytes += measureRuns();
@@ -46,9 +46,9 @@ final class AccumulatorTable {
         KeyRuns runs = values.runs;
         accumulatorBytes -= measureRuns();
         for (int run = 0; run < runs.runCount; run++) {
-            FrameAccumulator accumulator = getOrCreateAccumulator(runs.runKeyIds[run]);
+            var accumulator = (FrameAccumulator.Persistent) getOrCreateAccumulator(runs.runKeyIds[run]);
             for (int row = runs.runStarts[run]; row < runs.runStarts[run + 1]; row++) {
-                addPosition(accumulator, run, row, 1);
+                accumulator.addPosition(values, run, row, 1);
             }
         }
         accumulatorBytes += measureRuns();
@@ -100,45 +100,6 @@ final class AccumulatorTable {
             byteCount += accumulator == null ? 0 : accumulator.getRetainedBytes();
         }
         return byteCount;
-    }
-
-    /** Requests the retained values that leave the frame during {@code run}, or all of them for a new accumulator. */
-    private void requestPositions(int run, int[] starts) {
-        int runStart = values.runs.runStarts[run];
-        int frameRowCount = getOrCreateAccumulator(values.runs.runKeyIds[run]).frameRowCount;
-        if (frameRowCount == 0) {
-            values.requestPositions(run, starts[runStart], runStart);
-        } else {
-            values.requestPositions(run, runStart - frameRowCount, starts[values.runs.runStarts[run + 1] - 1]);
-        }
-    }
-
-    private void computeRun(int run, int @Nullable [] starts, int[] ends, Vector target) {
-        int runStart = values.runs.runStarts[run];
-        int runEnd = values.runs.runStarts[run + 1];
-        FrameAccumulator accumulator = getOrCreateAccumulator(values.runs.runKeyIds[run]);
-        int end = starts != null && accumulator.frameRowCount == 0 ? starts[runStart] : runStart;
-        int start = end - accumulator.frameRowCount;
-        for (int row = runStart; row < runEnd; row++) {
-            for (; starts != null && start < starts[row]; start++) {
-                addPosition(accumulator, run, start, -1);
-            }
-            for (; end < ends[row]; end++) {
-                addPosition(accumulator, run, end, 1);
-            }
-            accumulator.writeResult(target, row);
-        }
-        accumulator.frameRowCount = starts != null ? end - start : 0;
-    }
-
-    private void addPosition(FrameAccumulator accumulator, int run, int position, int sign) {
-        Vector source = values.getVector(run, position);
-        int row = values.getRow(run, position);
-        if (source.getMark(row) == Vector.PRESENT) {
-            accumulator.addValue(source, row, sign);
-        } else if (sign > 0) {
-            accumulator.addNull();
-        }
     }
 
     private FrameAccumulator getOrCreateAccumulator(int keyId) {

@@ -3,8 +3,10 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.runtime.expression.VectorRows;
 import io.bullpen.runtime.state.VectorCodec;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +108,11 @@ final class ArgumentValues {
     Vector readValue(ByteReader source) {
         VectorCodec.readRows(source, single, 1);
         return single;
+    }
+
+    int compareStrings(int leftCode, int rightCode) {
+        StringDictionary dictionary = strings.vector.getDictionary();
+        return VectorRows.compareStrings(dictionary, leftCode, dictionary, rightCode);
     }
 
     long getDictionaryBytes() {

@@ -3,76 +3,129 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
-import io.bullpen.runtime.expression.VectorRows;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** MIN or MAX of a bounded frame, as a monotonic deque: it holds the values that no later value exceeds. */
+/**
+ * MIN or MAX of a bounded frame, which is divided into an older <em>front</em> and a newer <em>back</em>. The back has
+ * only its extreme. The front has a stack of the values that are more extreme than all later ones in it. When a row of
+ * the back leaves the frame, the whole frame is read from the history and becomes the front. So each row is read twice.
+ *
+ * <p>Unlike those of a monotonic deque, the branches are predictable, and most runs need no value from the history.
+ */
 final class SlidingExtreme extends FrameAccumulator {
-    private static final int VALUE_WORDS = 2;
+    // An entry: | high word | low word | distance from the row to the end of the front |
+    private static final int LOW = 1;
+    private static final int DISTANCE = 2;
+    private static final int ENTRY_WORDS = 3;
+    private static final int BACK = 0;
 
-    private final ArgumentValues values;
     private final int direction;
     private final TypeKind kind;
 
-    /** Pairs of a high and a low word in {@code [head, tail)}, oldest and most extreme first. */
-    private long[] deque = new long[2 * VALUE_WORDS];
+    /** The entry of the back, and then the stack, whose top is the oldest and most extreme value. */
+    private long[] entries = new long[2 * ENTRY_WORDS];
 
-    private int head;
-    private int tail;
+    /** The index of the top entry, or {@link #BACK} if the stack is empty. */
+    private int top = BACK;
 
-    SlidingExtreme(AggregateFunction function, ArgumentValues values) {
-        this.values = values;
-        kind = values.type.kind();
+    private boolean backHasValue;
+
+    /** Initially longer than any frame, so that the first row builds the front. */
+    private int backRowCount = Integer.MAX_VALUE;
+
+    SlidingExtreme(AggregateFunction function, TypeKind kind) {
+        this.kind = kind;
         direction = function == AggregateFunction.MAX ? 1 : -1;
     }
 
     @Override
-    void addValue(Vector source, int row, int sign) {
-        long high = source.getHighWord(row);
-        long low = source.getWords()[row];
-        if (sign < 0) {
-            head += deque[head] == high && deque[head + 1] == low ? VALUE_WORDS : 0;
-            return;
+    void requestPositions(ArgumentValues values, int run, int[] starts) {
+        int runStart = values.runs.runStarts[run];
+        int frontEnd = runStart - backRowCount;
+        if (starts[values.runs.runStarts[run + 1] - 1] > frontEnd) {
+            values.requestPositions(run, Math.max(frontEnd, starts[runStart]), runStart);
         }
-        while (tail > head && direction * compareWithLast(source, row, high, low) > 0) {
-            tail -= VALUE_WORDS;
-        }
-        if (tail == deque.length) {
-            moveToFront();
-        }
-        deque[tail++] = high;
-        deque[tail++] = low;
     }
 
     @Override
-    void writeResult(Vector target, int row) {
-        if (head == tail) {
-            target.setMark(row, Vector.NULL);
-        } else {
-            target.setWide(row, deque[head], deque[head + 1]);
+    void computeRun(ArgumentValues values, int run, int @Nullable [] starts, int[] ends, Vector target) {
+        Objects.requireNonNull(starts);
+        int end = values.runs.runStarts[run];
+        int runEnd = values.runs.runStarts[run + 1];
+        int frontEnd = end - backRowCount;
+        for (int row = end; row < runEnd; row++) {
+            if (starts[row] > frontEnd) {
+                end = ends[row];
+                frontEnd = end;
+                buildFront(values, run, starts[row], end);
+            }
+            for (; end < ends[row]; end++) {
+                addToBack(values, values.getBlock(), end);
+            }
+            while (top != BACK && frontEnd - entries[top + DISTANCE] < starts[row]) {
+                top -= ENTRY_WORDS;
+            }
+            writeResult(values, target, row);
         }
+        backRowCount = end - frontEnd;
     }
 
     @Override
     long getRetainedBytes() {
-        return OBJECT_BYTES + (long) deque.length * Long.BYTES;
+        return OBJECT_BYTES + (long) entries.length * Long.BYTES;
     }
 
-    private int compareWithLast(Vector source, int row, long high, long low) {
-        long lastHigh = deque[tail - 2];
-        long lastLow = deque[tail - 1];
-        if (kind == TypeKind.VARCHAR || (kind == TypeKind.DOUBLE && low < 0)) {
-            return VectorRows.compareValues(source, row, values.wrapValue(lastHigh, lastLow), 0);
+    private void buildFront(ArgumentValues values, int run, int start, int end) {
+        top = BACK;
+        backHasValue = false;
+        for (int position = end - 1; position >= start; position--) {
+            Vector source = values.getVector(run, position);
+            int row = values.getRow(run, position);
+            if (source.getMark(row) == Vector.PRESENT
+                    && (top == BACK || exceedsEntry(values, source.getHighWord(row), source.getWords()[row], top))) {
+                top += ENTRY_WORDS;
+                entries = LongArrays.grow(entries, top + ENTRY_WORDS);
+                storeValue(source, row, top);
+                entries[top + DISTANCE] = (long) end - position;
+            }
         }
-        // All other values are ordered like their words.
-        return high == lastHigh ? Long.compareUnsigned(low, lastLow) : Long.compare(high, lastHigh);
     }
 
-    /** Leaves at least half of the array free, so the cost per value is constant. */
-    private void moveToFront() {
-        long[] moved = head < deque.length / 2 ? new long[deque.length * 2] : deque;
-        System.arraycopy(deque, head, moved, 0, tail - head);
-        deque = moved;
-        tail -= head;
-        head = 0;
+    private void addToBack(ArgumentValues values, Vector source, int row) {
+        if (source.getMark(row) == Vector.PRESENT
+                && (!backHasValue || exceedsEntry(values, source.getHighWord(row), source.getWords()[row], BACK))) {
+            backHasValue = true;
+            storeValue(source, row, BACK);
+        }
+    }
+
+    private void storeValue(Vector source, int row, int entry) {
+        entries[entry] = source.getHighWord(row);
+        entries[entry + LOW] = source.getWords()[row];
+    }
+
+    private void writeResult(ArgumentValues values, Vector target, int row) {
+        if (top == BACK && !backHasValue) {
+            target.setMark(row, Vector.NULL);
+        } else {
+            int entry = backHasValue && exceedsEntry(values, entries[BACK], entries[BACK + LOW], top) ? BACK : top;
+            target.setWide(row, entries[entry], entries[entry + LOW]);
+        }
+    }
+
+    /** Returns true if the value with the given words is more extreme than that of {@code entry}. */
+    private boolean exceedsEntry(ArgumentValues values, long high, long low, int entry) {
+        long entryLow = entries[entry + LOW];
+        int order;
+        if (kind == TypeKind.VARCHAR) {
+            order = values.compareStrings((int) low, (int) entryLow);
+        } else if (kind == TypeKind.DOUBLE) {
+            order = Double.compare(Double.longBitsToDouble(low), Double.longBitsToDouble(entryLow));
+        } else {
+            order = high == entries[entry] ? Long.compareUnsigned(low, entryLow) : Long.compare(high, entries[entry]);
+        }
+        return direction * order > 0;
     }
 }
