@@ -90,5 +90,5 @@ filter and step, not the number of rows.
   dictionary per task needs a rule for freeing strings. Neither was built.
 - A step that closes all windows takes three to four times the mean, as before. A TUMBLE window of one pane could bypass
   the merge's state.
-- A bar's group still has 15 words, of which four are flags and four are positions.
+- A bar's group had 15 words, of which four were flags and four were positions. [It now has 8](window-speed.md).
 - Copying ring entries in contiguous slices was written but not kept, because its measurement did not finish.
