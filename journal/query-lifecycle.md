@@ -42,6 +42,28 @@ Kafka can create many topics in one request, but a client sends its next stateme
 Batching therefore means acknowledging a query before its topic exists. That was not built: a consumer could fail on
 the missing topic or auto-create it with the wrong partition count, and writers would have to wait for it.
 
+### A second attempt
+
+| Change | Gain by itself |
+| --- | --- |
+| Look up the topic during translation, and compare strategies during its creation; poll its leader after 2 ms instead of 20 ms; load the parser at start-up | Not timed apart. Together, 12.6, 13.4 and 13.6 s became 11.5, 12.2 and 12.9 s, in alternate runs on an idle 32-core machine. |
+| Cache each running query's normalized form by its ID | Choosing the strategies of 1,000 queries: 16.5 to 8.1 CPU-seconds. Deriving their shared plan: 77 to 51 ms. Both with C1 only. |
+
+The first guess, that the 20 ms backoff was most of a statement, was wrong. The old cache was a `WeakHashMap`, which hashed
+every running query's plan for each new query, and could not hold the segments because they refer to their key. Adopting
+the strategy of a running query with the same first operator would avoid the comparison altogether. It was not built,
+because a costly call on a few keys would then be computed for all of them.
+
+### A million keys
+
+With the default skew, the rarest of 1,000,000 symbols has about one trade in 12 million, so a short run leaves many
+absent. A flatter distribution would be easier on the engine's balance. The benchmark instead keeps the skew, draws from
+1,500,000 symbols, and counts the keys afterwards with a query.
+
+The first run, on 12 threads, had a p99 of 9.7 s and task pauses of 1.2 s. Its workers had to grow their heaps during the
+run. The next runs had 20 pinned threads, heaps that were touched at start-up, and newer operators; the pauses were 0.2 s.
+Those three changes were not timed apart.
+
 ## Reusing a dropped query's name
 
 A dropped query ends at a cut just above the last step. Until a checkpoint passes that cut, its writer or a replay can
