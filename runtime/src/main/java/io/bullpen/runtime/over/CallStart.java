@@ -3,25 +3,36 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.expression.Frame;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.Supplier;
 
 /** The number of rows that each key had when the calls with one start time entered the plan. */
 final class CallStart {
     private static final int END_OF_KEYS = 0;
 
     private final KeyRuns runs;
+    private final Supplier<Buffers> buffers;
     private long[] hiddenCounts = {};
     private long maxPrecedingRows;
 
     /** No key of the current block has a hidden row among this many of its latest retained rows. */
     private int minVisibleCount;
 
+    private boolean hasFirstVisible;
+
+    private static final class Buffers {
+        long[] hiddenCounts = {};
+        int[] firstVisible = {};
+    }
+
     CallStart(KeyRuns runs) {
+        buffers = runs.borrower.bindBuffer(Buffers.class, Buffers::new);
         this.runs = runs;
     }
 
     /** Returns how many of the last {@code retainedCount} rows of a key the calls see. */
-    int countVisibleRows(int keyId, int retainedCount) {
+    private int countVisibleRows(int keyId, int retainedCount) {
         return keyId < hiddenCounts.length
                 ? (int) Math.min(retainedCount, runs.getKeyRowCount(keyId) - hiddenCounts[keyId])
                 : retainedCount;
@@ -43,17 +54,27 @@ final class CallStart {
      * suffices, so that one pass over the runs serves all starts.
      */
     int beginBlock(RowHistory history, int laterMinVisibleCount) {
+        hasFirstVisible = false;
         minVisibleCount = laterMinVisibleCount;
         if (minVisibleCount < maxPrecedingRows) {
             minVisibleCount = Integer.MAX_VALUE;
             for (int run = 0; hiddenCounts.length > 0 && run < runs.runCount; run++) {
-                int visibleCount = countVisibleRows(runs.runKeyIds[run], history.getRunSize(run));
+                int visibleCount = runs.runStarts[run] - getFirstVisible(history)[run];
                 if (visibleCount < history.getRunSize(run)) {
                     minVisibleCount = Math.min(minVisibleCount, visibleCount);
                 }
             }
         }
         return minVisibleCount;
+    }
+
+    /** Returns, for each run of the block, the position of the oldest retained row that the calls see. */
+    int[] getFirstVisible(RowHistory history) {
+        if (!hasFirstVisible) {
+            hasFirstVisible = true;
+            computeFirstVisible(history, buffers.get());
+        }
+        return buffers.get().firstVisible;
     }
 
     /** Returns false if {@code frame} reaches no hidden row in the current block. */
@@ -98,6 +119,20 @@ final class CallStart {
 
     long getRetainedBytes() {
         return (long) hiddenCounts.length * Long.BYTES;
+    }
+
+    /** Loads the hidden counts in a loop of their own, in which the cache misses overlap. */
+    private void computeFirstVisible(RowHistory history, Buffers borrowed) {
+        hiddenCounts = LongArrays.grow(hiddenCounts, runs.keys.size());
+        borrowed.hiddenCounts = LongArrays.grow(borrowed.hiddenCounts, runs.runCount, 0);
+        borrowed.firstVisible = IntArrays.grow(borrowed.firstVisible, runs.runCount, 0);
+        for (int run = 0; run < runs.runCount; run++) {
+            borrowed.hiddenCounts[run] = hiddenCounts[runs.runKeyIds[run]];
+        }
+        for (int run = 0; run < runs.runCount; run++) {
+            long visibleCount = runs.getKeyRowCount(runs.runKeyIds[run]) - borrowed.hiddenCounts[run];
+            borrowed.firstVisible[run] = runs.runStarts[run] - (int) Math.min(history.getRunSize(run), visibleCount);
+        }
     }
 
     private void setVisibleCount(KeyChanges changes, int index, int visibleCount) {

@@ -19,7 +19,6 @@ final class FrameBounds {
     static final class Buffers {
         private final RowIndexes ends = new RowIndexes();
         private int[] starts = {};
-        private int[] firstVisibleByRun = {};
     }
 
     FrameBounds(Frame frame, ArgumentValues values, TimeRanges times, CallStart callStart, Supplier<Buffers> buffers) {
@@ -76,7 +75,7 @@ final class FrameBounds {
             starts[row] = Math.max(origins[row] - distance, firstRetained[row]);
         }
         if (mayBeShortened()) {
-            skipHiddenRows(starts, borrowed);
+            skipHiddenRows(starts);
         }
         return starts;
     }
@@ -86,12 +85,8 @@ final class FrameBounds {
         return Math.max(getNominalStart(runs.runStarts[run]), getFirstVisible(run));
     }
 
-    private void skipHiddenRows(int[] starts, Buffers borrowed) {
-        borrowed.firstVisibleByRun = IntArrays.grow(borrowed.firstVisibleByRun, runs.runCount, 0);
-        int[] firstVisible = borrowed.firstVisibleByRun;
-        for (int run = 0; run < runs.runCount; run++) {
-            firstVisible[run] = getFirstVisible(run);
-        }
+    private void skipHiddenRows(int[] starts) {
+        int[] firstVisible = callStart.getFirstVisible(history);
         for (int row = 0; row < runs.rowCount; row++) {
             starts[row] = Math.max(starts[row], firstVisible[runs.runsByRow[row]]);
         }
@@ -102,7 +97,8 @@ final class FrameBounds {
     }
 
     private int getFirstVisible(int run) {
-        int size = history.getRunSize(run);
-        return runs.runStarts[run] - (mayBeShortened() ? callStart.countVisibleRows(runs.runKeyIds[run], size) : size);
+        return mayBeShortened()
+                ? callStart.getFirstVisible(history)[run]
+                : runs.runStarts[run] - history.getRunSize(run);
     }
 }
