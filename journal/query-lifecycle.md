@@ -54,6 +54,11 @@ every running query's plan for each new query, and could not hold the segments b
 the strategy of a running query with the same first operator would avoid the comparison altogether. It was not built,
 because a costly call on a few keys would then be computed for all of them.
 
+Timestamps within the 300 statements, on a loaded machine with a median of 129 ms, show where the rest goes. The medians
+were 16 ms apart for translation, 8 for the rest of the lookup, 31 for Kafka's controller, 30 for the partition's log, 14 for
+the end of the source, 3 for the hold and 27 for the catalog transaction. Comparing strategies was hidden entirely. The
+first change had moved the source's lookup after the topic's creation, so the two overlap again; that was not timed.
+
 ### A million keys
 
 With the default skew, the rarest of 1,000,000 symbols has about one trade in 12 million, so a short run leaves many

@@ -22,6 +22,9 @@ import java.util.function.Function;
 
 /** {@code CREATE QUERY}: creates the result topic and starts the first version. */
 final class QueryCreation {
+    /** A planned query, whose result topic exists once {@code topicCreation} completes. */
+    private record PendingQuery(QueryDraft draft, CompletableFuture<Void> topicCreation) {}
+
     private QueryCreation() {}
 
     static CompletableFuture<Catalog> createQuery(
@@ -36,31 +39,30 @@ final class QueryCreation {
         }
         if (existing.isPresent() && statement.orReplace()) {
             return planQuery(context, statement, sampler, _ -> CompletableFuture.allOf())
-                    .thenCompose(draft -> QueryReplacement.replaceQuery(context, existing.get(), draft));
+                    .thenCompose(query -> QueryReplacement.replaceQuery(context, existing.get(), query.draft()));
         }
         TableChanges.checkNameIsFree(context.catalog(), statement.name());
         QueryRemoval.checkHasEnded(context.catalog(), statement.name());
         return planQuery(context, statement, sampler, OutputTopics.prepareResultTopic(context, statement.name()))
-                .thenCompose(draft -> startFirstVersion(context, draft, owner, tails));
+                .thenCompose(query -> startFirstVersion(context, query, owner, tails));
     }
 
     /** Compares the strategies while {@code topicCreation} runs, because those are the two slow steps. */
-    private static CompletableFuture<QueryDraft> planQuery(
+    private static CompletableFuture<PendingQuery> planQuery(
             ChangeContext context,
             Statement.CreateQuery statement,
             StreamSampler sampler,
             Function<QueryDraft, CompletableFuture<Void>> topicCreation) {
         LogicalPlan plan = translateQuery(statement.query(), context.catalog());
         return sampler.ensureSample(context.catalog(), plan.findStream().name())
-                .thenComposeAsync(
+                .thenApplyAsync(
                         _ -> {
                             PlanningContext planning =
                                     PlanningContexts.forNewQuery(context.control(), context.catalog(), plan);
                             QueryDraft provisional = QueryDraft.planOutput(
                                     statement.name(), statement.query(), statement.options(), plan, planning);
                             CompletableFuture<Void> topic = topicCreation.apply(provisional);
-                            QueryDraft draft = provisional.chooseStrategy(planning);
-                            return topic.thenApplyAsync(_ -> draft, context.executor());
+                            return new PendingQuery(provisional.chooseStrategy(planning), topic);
                         },
                         context.executor());
     }
@@ -78,13 +80,16 @@ final class QueryCreation {
     }
 
     private static CompletableFuture<Catalog> startFirstVersion(
-            ChangeContext context, QueryDraft draft, String owner, Function<StreamEntry, StreamTail> tails) {
+            ChangeContext context, PendingQuery query, String owner, Function<StreamEntry, StreamTail> tails) {
+        QueryDraft draft = query.draft();
         String topic = context.namespace().getResultTopic(draft.name());
         QueryPlacement placement = new QueryPlacement(context, QueryVersion.createFirst(draft, topic, owner));
         Long startNanos = draft.options().startNanos();
         return startNanos == null
-                ? placement.startAtLatest(tails)
-                : placement.startAtTime(startNanos, start -> reportSkippedRecords(context, start));
+                ? placement.startAtLatest(tails, query.topicCreation())
+                : query.topicCreation()
+                        .thenCompose(
+                                _ -> placement.startAtTime(startNanos, start -> reportSkippedRecords(context, start)));
     }
 
     private static void reportSkippedRecords(ChangeContext context, StartPoints start) {

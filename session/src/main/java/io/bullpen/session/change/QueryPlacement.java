@@ -29,14 +29,18 @@ final class QueryPlacement {
         findPrimary().ifPresent(Dataflows::checkHealthy);
     }
 
-    CompletableFuture<Catalog> startAtLatest(Function<StreamEntry, StreamTail> tails) {
+    /** Starts at {@code 'latest'}. {@code prerequisite} completes before the version is recorded. */
+    CompletableFuture<Catalog> startAtLatest(
+            Function<StreamEntry, StreamTail> tails, CompletableFuture<Void> prerequisite) {
         StreamTail tail = tails.apply(stream);
         Optional<DataflowEntry> primary = findPrimary();
         if (primary.isPresent()) {
             return tail.boundLatestNanos(stream, context.getNowNanos())
+                    .thenCombine(prerequisite, (latestNanos, _) -> latestNanos)
                     .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
         }
         return context.checkSourceTopic(stream)
+                .thenCompose(_ -> prerequisite)
                 .thenCompose(_ -> tail.scanWatermarks(stream, context.getNowNanos(), context.notices()))
                 .thenApply(CutTimes::roundUpToSecond)
                 .thenCompose(startNanos -> startNanos == Long.MIN_VALUE

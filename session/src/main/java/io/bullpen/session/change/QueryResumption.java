@@ -38,7 +38,7 @@ final class QueryResumption {
         QueryPlacement placement = new QueryPlacement(
                 context, QueryVersion.createSuccessor(old, draft, endNanos, old.withEnd(old.endNanos(), null)));
         if (statement.options().written().containsKey("start")) {
-            return placement.startAtLatest(tails);
+            return placement.startAtLatest(tails, CompletableFuture.allOf());
         }
         return placement.startFromMarks(CutTimes.findReplayStart(query, endNanos), start -> {
             if (!start.complete()) {
