@@ -32,13 +32,13 @@ start times failed 6 seeds of the portable queries and 3 of the others.
 
 ## Findings
 
-More than 2,600 seeds ran on successive commits while the `OVER` and window operators were being rewritten. The engine never
+More than 3,000 seeds ran on successive commits while the `OVER` and window operators were being rewritten. The engine never
 differed from the reference.
 
 | Seed | Difference from DuckDB | Outcome |
 | --- | --- | --- |
 | 1224 | DuckDB's optimizer failed on an `IN` list | That rewrite is turned off |
-| 2234 | `CASE` rounded 3.49 to 3 beside the `CEIL` of a quotient | It is Flink's rule for the common type. The manual now warns of it, and the grammar casts. |
+| 2234, 2732 | `CASE` rounded 3.49 to 3 beside the `CEIL` of a quotient, and lost one digit beside a `ROUND` | It is Flink's rule for the common type. The manual now warns of it, and the grammar casts. |
 | 2334 | DuckDB's `TRUNC(NULL, -1)` is 0 for a `DECIMAL(2, 1)` | DuckDB gets a wider type |
 
 A few hundred rows cannot reach the compaction of a key table, which starts at 65,536 keys, and a wrong `HOP` sum there
