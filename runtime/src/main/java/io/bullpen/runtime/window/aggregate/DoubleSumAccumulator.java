@@ -95,7 +95,8 @@ final class DoubleSumAccumulator implements Accumulator {
             } else if (Double.isInfinite(rounded)) {
                 target.setMark(row, Vector.toMark(EvaluationError.OVERFLOW));
             } else {
-                target.getWords()[row] = Double.doubleToRawLongBits(rounded / (double) divisor);
+                // A negative quotient can underflow to -0.0, which adding zero turns into 0.0.
+                target.getWords()[row] = Double.doubleToRawLongBits(rounded / (double) divisor + 0.0);
             }
         }
     }
