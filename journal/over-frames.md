@@ -64,3 +64,5 @@ The main case (`10000 1 AVG DECIMAL`: 201 MB of state, 5.8 MB per delta) costs a
 - Deltas revisit rings that have left the cache. Encoding the rows when they are appended would avoid that.
 - Functions with an accumulator object per key cost about five times as much as prefix sums. Their state should move
   to primitive arrays.
+
+The layout of rings and accumulators has since changed again: see `frame-and-codec-speed.md`.

@@ -46,3 +46,5 @@ fields. Its own gain was not measured.
 
 Skipping unknown JSON values recursively seemed safe with a limit of 1,000 levels. The differential test overflowed the
 thread's stack within that limit, so one record could have stopped a reader. The scanner now has an explicit stack.
+
+The encoder and the lookup of strings have since changed: see `frame-and-codec-speed.md`.

@@ -15,7 +15,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 
-/** Reads the fields of an Avro record. Like {@link FieldSequence}, it is generated with one call site per field. */
+/** Reads the fields of an Avro record. Like {@link RecordLoop}, it is generated with one call site per field. */
 interface AvroFieldSequence {
     GeneratedClasses<List<Shape>, AvroFieldSequence> CLASSES =
             new GeneratedClasses<>(MethodHandles.lookup(), AvroFieldSequence.class, AvroFieldSequence::emitFields);
