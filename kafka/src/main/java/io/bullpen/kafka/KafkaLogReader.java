@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import io.bullpen.kafka.client.MonotonicTime;
+
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -60,7 +62,7 @@ final class KafkaLogReader implements LogReader {
      */
     private int sharedWaitMillis;
 
-    private final Timer leaderCheckTimer = Time.SYSTEM.timer(LEADER_CHECK_MILLIS);
+    private final Timer leaderCheckTimer = MonotonicTime.INSTANCE.timer(LEADER_CHECK_MILLIS);
     private final Set<Node> brokersWithRecords = new HashSet<>();
 
     private record PartitionId(Uuid topicId, int index) {}
@@ -82,7 +84,7 @@ final class KafkaLogReader implements LogReader {
     }
 
     private List<FetchedRecords> awaitRecords(List<PartitionFetch> fetches, int maxWaitMillis) {
-        Timer timer = Time.SYSTEM.timer(maxWaitMillis);
+        Timer timer = MonotonicTime.INSTANCE.timer(maxWaitMillis);
         if (fetches.isEmpty()) {
             timer.sleep(maxWaitMillis);
             return List.of();

@@ -55,7 +55,7 @@ public final class BrokerClient implements AutoCloseable {
                 NetworkReceive.UNLIMITED,
                 Selector.NO_IDLE_TIMEOUT_MS,
                 metrics,
-                Time.SYSTEM,
+                MonotonicTime.INSTANCE,
                 "bullpen",
                 Map.of(),
                 /* metricsPerConnection= */ false,
@@ -75,7 +75,7 @@ public final class BrokerClient implements AutoCloseable {
                 /* defaultRequestTimeoutMs= */ VERSION_REQUEST_TIMEOUT_MILLIS,
                 CONNECT_TIMEOUT_MILLIS,
                 CONNECT_TIMEOUT_MILLIS,
-                Time.SYSTEM,
+                MonotonicTime.INSTANCE,
                 /* discoverBrokerVersions= */ true,
                 apiVersions,
                 logContext,
@@ -92,12 +92,12 @@ public final class BrokerClient implements AutoCloseable {
                     .computeIfAbsent(findConnection(call), _ -> new ArrayDeque<>())
                     .add(call);
         }
-        long startMillis = Time.SYSTEM.hiResClockMs();
+        long startMillis = MonotonicTime.INSTANCE.hiResClockMs();
         while (true) {
             if (cancelled) {
                 throw new IllegalStateException("the client is closed");
             }
-            long now = Time.SYSTEM.milliseconds();
+            long now = MonotonicTime.INSTANCE.milliseconds();
             long timeoutMillis = TIMEOUT_CHECK_MILLIS;
             for (var entry : unsentCalls.entrySet()) {
                 if (health.isRemoved(entry.getKey())) {
@@ -110,7 +110,7 @@ public final class BrokerClient implements AutoCloseable {
                 timeoutDoublingCount += calls.stream().anyMatch(BrokerCall::isSlow) ? 1 : 0;
                 return;
             }
-            if (Time.SYSTEM.hiResClockMs() - startMillis > PROBE_DELAY_MILLIS) {
+            if (MonotonicTime.INSTANCE.hiResClockMs() - startMillis > PROBE_DELAY_MILLIS) {
                 health.probeBrokers();
             }
             network.poll(timeoutMillis, now);

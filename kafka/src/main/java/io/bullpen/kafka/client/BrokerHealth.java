@@ -46,7 +46,7 @@ public final class BrokerHealth {
         if (call.hasResponse()) {
             failureExpiryMillisByAddress.remove(call.getAddress());
         } else {
-            failureExpiryMillisByAddress.put(call.getAddress(), Time.SYSTEM.hiResClockMs() + FAILURE_MEMORY_MILLIS);
+            failureExpiryMillisByAddress.put(call.getAddress(), MonotonicTime.INSTANCE.hiResClockMs() + FAILURE_MEMORY_MILLIS);
         }
     }
 
@@ -67,7 +67,7 @@ public final class BrokerHealth {
 
     /** Asks every known broker for the members, repeatedly and in the background, until shortly after the last call. */
     void probeBrokers() {
-        probeEndMillis = Time.SYSTEM.hiResClockMs() + PROBE_DURATION_MILLIS;
+        probeEndMillis = MonotonicTime.INSTANCE.hiResClockMs() + PROBE_DURATION_MILLIS;
         brokersByAddress.forEach((address, broker) -> {
             if (probedAddresses.add(address)) {
                 Thread.ofVirtual().name("kafka-probe").start(() -> probeBroker(broker));
@@ -77,7 +77,7 @@ public final class BrokerHealth {
 
     /** Returns {@code brokers} in their order, except that those that are removed or whose last call failed come last. */
     List<Node> sortBrokers(List<Node> brokers) {
-        long nowMillis = Time.SYSTEM.hiResClockMs();
+        long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
         failureExpiryMillisByAddress.values().removeIf(expiryMillis -> expiryMillis < nowMillis);
         Set<String> failed = Set.copyOf(failureExpiryMillisByAddress.keySet());
         Set<String> removed = removedAddresses;
@@ -91,13 +91,13 @@ public final class BrokerHealth {
     private void probeBroker(Node broker) {
         // The probe has a health record without brokers, so that a slow probe does not prolong the probing.
         try (BrokerClient client = new BrokerClient(configuration, new BrokerHealth(configuration), MemoryPool.NONE)) {
-            while (Time.SYSTEM.hiResClockMs() < probeEndMillis) {
+            while (MonotonicTime.INSTANCE.hiResClockMs() < probeEndMillis) {
                 var request = MetadataRequest.Builder.forTopicNames(List.of(), false);
                 recordMembers(
                         broker,
                         client.executeCall(broker, request, MetadataResponse.class)
                                 .brokers());
-                Time.SYSTEM.sleep(PROBE_INTERVAL_MILLIS);
+                MonotonicTime.INSTANCE.sleep(PROBE_INTERVAL_MILLIS);
             }
         } catch (KafkaException _) {
             discardReport(broker);

@@ -25,7 +25,7 @@ public record RetryPolicy(Duration timeout, Duration propagationTimeout) {
      * timeout restarts after a slow response, of which a client reports only a few per operation.
      */
     public <T> T callWithRetries(Supplier<T> attempt) {
-        Timer timer = Time.SYSTEM.timer(timeout);
+        Timer timer = MonotonicTime.INSTANCE.timer(timeout);
         // Counts backoff rather than elapsed time, so that a pause of this process cannot confirm a single stale
         // answer.
         long missingMillis = 0;
@@ -46,7 +46,7 @@ public record RetryPolicy(Duration timeout, Duration propagationTimeout) {
                     throw e;
                 }
                 LOG.debug("Retrying in {} ms after {}", backoffMillis, e.toString());
-                Time.SYSTEM.sleep(backoffMillis);
+                MonotonicTime.INSTANCE.sleep(backoffMillis);
             }
         }
     }
