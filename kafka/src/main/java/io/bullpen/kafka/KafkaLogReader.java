@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.client.MonotonicTime;
-
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -16,6 +14,7 @@ import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.ClientSession;
 import io.bullpen.kafka.client.MissingPartitionException;
+import io.bullpen.kafka.client.MonotonicTime;
 import io.bullpen.kafka.client.PartitionLeader;
 import io.bullpen.kafka.client.ReceiveArena;
 import java.util.ArrayList;
@@ -39,7 +38,6 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Timer;
 
 /** Fetches with one request per leader, and hands out cursors over the response buffers. */

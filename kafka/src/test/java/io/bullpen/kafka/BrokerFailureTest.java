@@ -153,6 +153,31 @@ class BrokerFailureTest {
         }
     }
 
+    /** Neither a clean leader change nor the deletion of every record that was read is a truncation. */
+    @Test
+    void confirmsReadPositionWhoseEpochHasEndedAndBeenDeleted() {
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1))) {
+            LogPartition partition = cluster.createPartition("expired");
+            LogAppender appender = cluster.log.openAppender().join();
+            appender.append(List.of(encodeValues(partition, List.of("before")))).join();
+            int firstEpoch = fetchWithNewReader(cluster, new PartitionFetch(partition, null, 0, 1024))
+                    .lastLeaderEpoch();
+            PartitionFetch resumed = new PartitionFetch(partition, null, 1, 1024, firstEpoch);
+
+            cluster.stopBroker(0);
+            cluster.startBroker(0);
+            assertThat(fetchWithNewReader(cluster, resumed).nextOffset()).isEqualTo(1);
+
+            cluster.log.deleteRecords(partition, 1).join();
+            assertThat(fetchWithNewReader(cluster, resumed).nextOffset()).isEqualTo(1);
+
+            appender.append(List.of(encodeValues(partition, List.of("after")))).join();
+            FetchedRecords fetched = fetchWithNewReader(cluster, resumed);
+            assertThat(fetched.nextOffset()).isEqualTo(2);
+            assertThat(fetched.lastLeaderEpoch()).isGreaterThan(firstEpoch);
+        }
+    }
+
     /** The position topic is shortened like this, so an offline replica can miss the marker of a transaction. */
     @Test
     @EnabledIfSystemProperty(
@@ -209,6 +234,12 @@ class BrokerFailureTest {
                     .isNotEqualTo(firstId);
             partitions.forEach(
                     partition -> assertThat(cluster.readValues(partition)).isEqualTo(values));
+        }
+    }
+
+    private static FetchedRecords fetchWithNewReader(TestCluster cluster, PartitionFetch request) {
+        try (LogReader reader = cluster.log.openReader()) {
+            return reader.fetch(List.of(request), 0).join().getFirst();
         }
     }
 

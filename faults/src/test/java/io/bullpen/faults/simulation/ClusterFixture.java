@@ -37,6 +37,11 @@ abstract class ClusterFixture {
     final LogService client = log.connect(new SimulatedProcess(simulator));
 
     void startCluster(String idleTimeout) {
+        startClusterWithoutQuery(idleTimeout);
+        execute("CREATE QUERY totals AS " + TOTALS);
+    }
+
+    void startClusterWithoutQuery(String idleTimeout) {
         log.ensureTopic("events", 2);
         cluster.startCoordinator("coordinator");
         cluster.startWorker("worker", 2);
@@ -45,7 +50,6 @@ abstract class ClusterFixture {
                 CREATE TABLE events (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
                 WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json', 'idle-timeout' = '%s')
                 """.formatted(idleTimeout));
-        execute("CREATE QUERY totals AS " + TOTALS);
     }
 
     void execute(String sql) {

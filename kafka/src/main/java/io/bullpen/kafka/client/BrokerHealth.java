@@ -14,7 +14,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.utils.Time;
 
 /**
  * What the clients of a process have learned about the brokers. Any thread may call it.
@@ -46,7 +45,8 @@ public final class BrokerHealth {
         if (call.hasResponse()) {
             failureExpiryMillisByAddress.remove(call.getAddress());
         } else {
-            failureExpiryMillisByAddress.put(call.getAddress(), MonotonicTime.INSTANCE.hiResClockMs() + FAILURE_MEMORY_MILLIS);
+            failureExpiryMillisByAddress.put(
+                    call.getAddress(), MonotonicTime.INSTANCE.hiResClockMs() + FAILURE_MEMORY_MILLIS);
         }
     }
 

@@ -3,7 +3,6 @@ package io.bullpen.kafka.client;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Timer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
