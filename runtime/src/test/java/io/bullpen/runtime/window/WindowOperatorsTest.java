@@ -127,6 +127,16 @@ class WindowOperatorsTest {
     }
 
     @Test
+    void returnsPositiveZeroIfAnAverageUnderflows() {
+        ColumnReference ratio = new ColumnReference("ratio", SqlType.DOUBLE);
+        var harness = createHarness(createPlan(TUMBLE, List.of(), List.of(createCall(AggregateFunction.AVG, ratio))));
+        harness.feedRows(List.of(createRow(0, ratio, -Double.MIN_VALUE), createRow(1, ratio, 0.0)));
+        assertThat(finishAt(harness, 3 * PANE))
+                .map(row -> row.getLast().toString())
+                .containsExactly("0.0");
+    }
+
+    @Test
     void sumsDoublesExactlyBeyondThePrecisionAndRangeOfTwoWords() {
         ColumnReference ratio = new ColumnReference("ratio", SqlType.DOUBLE);
         var harness = createHarness(createPlan(TUMBLE, List.of(), List.of(createCall(AggregateFunction.SUM, ratio))));
