@@ -13,8 +13,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -72,7 +74,7 @@ final class BenchmarkRun {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(
                     generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
-            try (ResultConsumerGroup results = new ResultConsumerGroup(log, queries, latency);
+            try (ResultConsumerGroup results = new ResultConsumerGroup(log, drawConsumedQueries(queries), latency);
                     var _ = new ResultTruncator(log, drawTruncatedTopics(queries))) {
                 consumer = results;
                 while (!generator.getCompletion().isDone()) {
@@ -118,6 +120,14 @@ final class BenchmarkRun {
     /** Returns the queries whose results are all still in the log, or an empty list for every query. */
     List<String> getRetainedQueryNames() {
         return retainedQueryNames;
+    }
+
+    private List<QueryEntry> drawConsumedQueries(Collection<QueryEntry> queries) {
+        List<QueryEntry> shuffled = new ArrayList<>(queries);
+        Collections.shuffle(shuffled);
+        return shuffled.stream()
+                .limit(Objects.requireNonNullElse(settings.latencyQueryCount(), queries.size()))
+                .toList();
     }
 
     private List<String> drawTruncatedTopics(Collection<QueryEntry> queries) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmUp the beginning of a paced feed, which is not measured
  * @param sampledQueryCount how many random queries to verify, or null to choose by the length of the feed
  * @param keyFraction the share of their source rows whose result keys are verified, or null likewise
+ * @param latencyQueryCount how many random queries have their latency measured, or null for all
  * @param workerKillTime when, after the start of a paced feed, the last worker gets SIGKILL; null for never
  * @param memoryProbeTimes when, after the start of a paced feed, the live heap of the workers is measured
  */
@@ -23,6 +24,7 @@ public record BenchmarkSettings(
         Duration warmUp,
         @Nullable Integer sampledQueryCount,
         @Nullable Double keyFraction,
+        @Nullable Integer latencyQueryCount,
         @Nullable Duration workerKillTime,
         List<Duration> memoryProbeTimes,
         boolean comparesStrategies) {
@@ -36,6 +38,10 @@ public record BenchmarkSettings(
     private static final double LONG_FEED_KEY_FRACTION = 0.002;
 
     public BenchmarkSettings {
+        if (latencyQueryCount != null && latencyQueryCount < 1) {
+            throw new IllegalArgumentException(
+                    "--latency-queries is %d; expected at least 1".formatted(latencyQueryCount));
+        }
         if (comparesStrategies && feed.schedule().paced()) {
             throw new IllegalArgumentException("--compare-strategies reads one log repeatedly; pass --preload");
         }

@@ -25,7 +25,7 @@ final class ResultConsumer implements AutoCloseable {
     /** A broker examines every partition for each fetch, so fetching without a pause would occupy one of its cores. */
     private static final Duration MIN_FETCH_INTERVAL = Duration.ofMillis(20);
 
-    private static final int FETCH_BYTES = 4 << 20;
+    private static final int FETCH_BYTES = 16 << 20;
 
     private final LogReader reader;
     private final LatencyRecorder latency;

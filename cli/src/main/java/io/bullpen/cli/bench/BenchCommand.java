@@ -94,6 +94,13 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable Double keyFraction;
 
     @Option(
+            names = "--latency-queries",
+            paramLabel = "N",
+            description =
+                    "Consume the results of only this many random queries, if this host's network is too slow for all.")
+    private @Nullable Integer latencyQueryCount;
+
+    @Option(
             names = "--kill-worker",
             paramLabel = "AFTER",
             description = "Send SIGKILL to one worker this long into a paced feed.")
@@ -193,6 +200,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(warmUp, defaultWarmUp),
                 sampledQueryCount,
                 keyFraction,
+                latencyQueryCount,
                 workerKillTime,
                 memoryProbeTimes,
                 comparesStrategies);

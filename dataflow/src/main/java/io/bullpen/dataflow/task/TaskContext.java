@@ -19,12 +19,13 @@ record TaskContext(
         Map<TaskMetric, Long> metrics) {
     static final int SEQUENCER_TASK = 0;
 
-    private static final int STEP_MILLIS_PER_GRID_SIDE = 14;
+    /** The product of steps per second and the side of the grid, to which a task's message rate is proportional. */
+    private static final int MAX_GRID_STEP_RATE = 42;
 
-    /** Returns the least time between steps. It grows with a task's neighbors, which bounds its message rate. */
+    /** Returns the least time between steps. It divides a second evenly, because each whole second starts a step. */
     int getStepIntervalMillis() {
-        return Math.max(
-                getSettings().stepIntervalMillis(), STEP_MILLIS_PER_GRID_SIDE * (int) Math.sqrt(getTaskCount()));
+        int stepsPerSecond = (int) Math.ceil(MAX_GRID_STEP_RATE / Math.sqrt(getTaskCount()));
+        return Math.max(getSettings().stepIntervalMillis(), Math.ceilDiv(1000, stepsPerSecond));
     }
 
     int getTaskCount() {
