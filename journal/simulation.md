@@ -80,3 +80,19 @@ The replay-watermark mutation, once the hardest to detect, failed both of its fi
 counts that checkpoints had gained since. It now keeps them, and the script prints each first failure. Two mutations were
 added: side-output positions are not restored, and a commit with an unknown outcome is retried. All 15 were detected
 within 60 seeds each.
+
+## More queries found more than more seeds
+
+After those fixes, 13,000 seeds passed, as did 2,685 with about twice the faults and statements. All used the same six
+queries. We added source transactions and four queries, one with a `RANGE` frame. Then 4 of the next 2,000 seeds, and one
+of the fixed 150, committed **duplicate rows**.
+
+A step ends inside a timestamp if that timestamp alone exceeds the row budget. A `RANGE` frame cannot allow that, so with
+one in the catalog the sequencer rounds the step up. If the query was created after such a step had been committed, a
+replay rounded up past the committed position, and the writer, which skips only whole steps, repeated its rows. The
+rounding now stops at the position. That is safe for the new query, which starts above every committed position. All five
+seeds pass with that change alone, and a directed test commits 194,463 rows instead of 100,000 without it.
+
+Four further queries cover `EMA`, `CUMULATE` with `COUNT(DISTINCT)`, a frame over window results, and ranking. With them,
+4,201 seeds passed, and 1,509 with twice the faults, frequent ties and steps of at most 8 rows. The scenario
+still has no `'partitioned-by'` table, no Avro and only one stream.

@@ -32,6 +32,8 @@ final class SimulatedClient {
     private static final String TUMBLE = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '2' SECOND))";
     private static final String HOP =
             "TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND))";
+    private static final String SUMS = "(SELECT name, window_start, window_end, window_time, SUM(amount) AS s FROM "
+            + TUMBLE + " GROUP BY name, window_start, window_end, window_time)";
     private static final List<String> QUERIES = List.of(
             "SELECT name, event_time, AVG(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS v FROM events",
             "SELECT name, event_time, MAX(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 40 PRECEDING) AS v FROM events WHERE amount < 8",
@@ -45,7 +47,13 @@ final class SimulatedClient {
             "SELECT name, window_end, FIRST_VALUE(amount) AS f, COUNT(*) AS c FROM " + TUMBLE
                     + " GROUP BY name, window_start, window_end",
             "SELECT category, window_end, SUM(amount) AS s FROM " + HOP
-                    + " e JOIN names n ON e.name = n.name GROUP BY category, window_start, window_end");
+                    + " e JOIN names n ON e.name = n.name GROUP BY category, window_start, window_end",
+            "SELECT name, EMA(amount, 0.1) OVER (PARTITION BY name ORDER BY event_time) AS v FROM events",
+            "SELECT window_end, COUNT(DISTINCT name) AS c, SUM(amount) AS s FROM " + HOP.replace("HOP", "CUMULATE")
+                    + " GROUP BY window_start, window_end",
+            "SELECT name, MAX(s) OVER (PARTITION BY name ORDER BY window_time ROWS 2 PRECEDING) AS v FROM " + SUMS,
+            "SELECT name, window_end, s FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY s DESC) AS r FROM "
+                    + SUMS + ") WHERE r <= 2");
 
     private final Simulator simulator;
     private final SimulatedCluster cluster;
@@ -148,7 +156,8 @@ final class SimulatedClient {
     private SortedMap<Integer, Strategy> drawStrategies(List<QueryEntry> queries) {
         SortedMap<Integer, Strategy> strategies = new TreeMap<>();
         for (QueryEntry entry : queries) {
-            if (entry.sql().contains("GROUP BY") && entry.query().strategy() != Strategy.SINGLE) {
+            if (entry.sql().matches(".*GROUP BY (name|category).*")
+                    && entry.query().strategy() != Strategy.SINGLE) {
                 strategies.put(entry.query().id(), random.nextBoolean() ? Strategy.KEY : Strategy.TWO_PHASE);
             }
         }
@@ -185,7 +194,8 @@ final class SimulatedClient {
     }
 
     private String drawCreation(String name, String query) {
-        String partitioning = !query.contains("GROUP BY") && random.nextInt(3) == 0 ? "time" : "auto";
+        boolean supportsTimeSlices = !query.contains("GROUP BY") && !query.contains("EMA(");
+        String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";
         String start = switch (random.nextInt(4)) {
             case 0 -> "earliest";
             case 1 -> formatTime(random.nextInt(-8000, 2000));

@@ -15,6 +15,8 @@ import io.bullpen.dataflow.task.CheckpointStore;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.simulation.SimulatedLog;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,11 +80,14 @@ class StorageFaultTest extends ClusterFixture {
         assertRecoveryFails("source records are no longer available", "events");
     }
 
-    /** Offset 10 is below the checkpoint and offset 49 above it. The reader of partition 0 writes no output. */
+    /** Offset 10 is below the checkpoint and offset 49 above it. Task N reads partition N. */
     @ParameterizedTest
-    @CsvSource({"0, 10", "1, 10", "1, 49"})
-    void failsWhenTheSourceIsTruncatedAndGrowsAgain(int partitionIndex, long offset) {
-        LogPartition partition = new LogPartition("events", partitionIndex);
+    @CsvSource({"false, 10", "true, 10", "true, 49"})
+    void failsWhenTheSourceIsTruncatedAndGrowsAgain(boolean readByWriter, long offset) {
+        List<OffsetRange> outputs = log.listOffsets("bullpen.results.totals");
+        int usedOutput = outputs.indexOf(Collections.max(outputs, Comparator.comparingLong(OffsetRange::end)));
+        int writerTask = getProgress("totals").entry().query().getWriterTask(usedOutput, 2);
+        LogPartition partition = new LogPartition("events", readByWriter ? writerTask : 1 - writerTask);
         simulator.runFor(200);
         cluster.getProcess("worker").kill();
         log.truncateRecords(partition, offset);
