@@ -32,8 +32,11 @@ start times failed 6 seeds of the portable queries and 3 of the others.
 
 ## Findings
 
-More than 3,000 seeds ran on successive commits while the `OVER` and window operators were being rewritten. The engine never
-differed from the reference.
+More than 3,000 seeds ran on successive commits while the `OVER` and window operators were being rewritten. The engine
+differed from the reference once, on seed 3011, where a `HOP` result was missing. The first suspect, the new `FIRST_VALUE`
+state, was wrong. In a fused loop, a cast that keeps the scale is no instruction, only a bound on its input, and a
+comparison discarded the bound of every operand that looked like a plain input. So `x >= CAST(c AS DECIMAL(5, 2))` kept a
+row whose cast overflows. The comparison now discards the bound only if the operand is that input.
 
 | Seed | Difference from DuckDB | Outcome |
 | --- | --- | --- |

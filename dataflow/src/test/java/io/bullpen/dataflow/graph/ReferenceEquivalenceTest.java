@@ -87,6 +87,11 @@ class ReferenceEquivalenceTest {
     }
 
     @Test
+    void reportsTheOverflowOfACastInsideAComparison() throws IOException {
+        checkTradeQueries(Path.of("src/test/resources/narrowing-casts.sql"), 0, 3000);
+    }
+
+    @Test
     @EnabledIfSystemProperty(named = "firstSeed", matches = ".+", disabledReason = "takes as long as the other tests")
     void runsQueriesWithManyShortLivedKeys() throws IOException {
         checkTradeQueries(

@@ -168,7 +168,9 @@ final class Fusion {
     /** A comparison accepts any word, so the bound of a column that is compared directly is never computed. */
     private Term translateComparand(Expression expression, int scale) {
         Term term = translateAtScale(expression, scale);
-        return term.shape() instanceof Shape.Input ? new Term(term.shape(), () -> Double.MAX_VALUE) : term;
+        // A narrowing cast has the shape of its argument, but its bound detects the overflow.
+        boolean direct = term.shape().equals(new Shape.Input(inputs.indexOf(expression)));
+        return direct ? new Term(term.shape(), () -> Double.MAX_VALUE) : term;
     }
 
     private Term translateCase(List<Expression> arguments) {
