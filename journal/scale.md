@@ -48,7 +48,7 @@ now filled to 1,000 KB after it. The broker settings changed in the same run, so
 It was a mistake to start 759 more machines during D and E. It took 12 minutes, in which the runs could not be
 observed; it may have slowed their hosts; and it left the 1,000-node run 8 s.
 
-## Open
+## Open after the first round
 
 - After the kill in E, four generations each failed after about 23 s, because fetches from one broker timed out. That
   broker had lost the most CPU time to other guests before. An untested explanation: all replaying readers ask for full
@@ -87,3 +87,29 @@ tasks share 32 cores and their caches, so their latency says little about 200 ma
 1. With the grid, do 200 one-core workers hold 2 s of latency and 2 s per checkpoint at 2M events/s?
 2. If not, which stage, node or broker call takes the time? Workers now log each stage and commit at debug level.
 3. Do a paused source and a killed worker recover in seconds?
+
+The answers were: checkpoints yes and latency almost; mostly the brokers and the measuring client; and yes.
+
+| run | change | outcome at 2M events/s |
+| --- | --- | --- |
+| F | the grid; 6 brokers of 8 cores | Reported p99 rose to 37 s, but the log showed steps at most 6 s old. The benchmark's one consumer was behind, and the client stalled for seconds at a time, probably while its heap grew. |
+| G | four consumers, a fixed client heap, no full collections at start-up | p99 of 3.3 to 5.4 s. Five rounds took 0.7 s, and the median commit 323 ms. Source lag was often zero while latency rose: the generator was limited to 4 MiB per round of replication. |
+| H | 15 brokers of 4 cores, larger appends and result batches, steps of 320 ms aligned to seconds, fewer pings | p99 of 1.9 to 3.1 s; median commit 162 ms. After the pause the engine was current within about 10 s, but the client's network was full, and reported latency rose to 47 s. |
+| I | the client consumes 100 of the 300 queries | The run in `docs/scale.md`. Median commit 90 ms. |
+
+F, G and H were stopped once their logs had been read, and are **not verified**. The changes within a row were not timed
+separately. The round cost 177 core-hours, of which 33 were charged for a request that got no machines. A run on 1,000
+nodes would have cost about 300 more, and was left out.
+
+Three runs of four measured the client, not the engine. Run C of the first round, whose latency rose while its source lag
+stayed flat, may have had the same cause. The per-stage log should have come before the first large run.
+
+What remains, in order:
+
+- **Compilation.** A round took about 170 ms after one minute, and 65 ms after three. Until then C2 has up to a third of a
+  slow worker's core.
+- **One slow node.** In I, the same worker finished last in half of all stages, though it was not among the busiest.
+  Relays run on the task's thread, so a long stage also delays the rows of others.
+- **Collections.** A young collection takes 20 to 500 ms, and among 200 workers there are several per second.
+- **The writer of the hot symbol's partition** took 11 MB/s in G, against a mean of 1 MB/s. The slowest commits while a
+  backlog drains are those of the largest writers.
