@@ -2,6 +2,7 @@ package io.bullpen.cli;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.local.ClusterAccess;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.kafka.KafkaLogService;
 import java.io.IOException;
@@ -67,13 +68,33 @@ public final class KafkaOptions {
                 : directory.openCluster().readTopology().resolveKafka();
         KafkaLogService log = createLog(servers, readProperties());
         try {
-            var _ = log.describeTopic(getNamespace().getCatalogPartition().topic())
-                    .get(connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
+            awaitAnswer(log);
             return log;
         } catch (ExecutionException | TimeoutException failure) {
             log.close();
             throw createConnectionError(servers, failure);
         }
+    }
+
+    /** Repeats the request, because {@code connectTimeout} can exceed the time for which the client retries it. */
+    private void awaitAnswer(LogService log)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        String topic = getNamespace().getCatalogPartition().topic();
+        long deadlineNanos = System.nanoTime() + connectTimeout.toNanos();
+        for (long remainingNanos = connectTimeout.toNanos();
+                remainingNanos > 0;
+                remainingNanos = deadlineNanos - System.nanoTime()) {
+            try {
+                var _ = log.describeTopic(topic).get(remainingNanos, TimeUnit.NANOSECONDS);
+                return;
+            } catch (ExecutionException failure) {
+                if (!(failure.getCause() instanceof LogException cause
+                        && cause.getReason() == LogException.Reason.UNAVAILABLE)) {
+                    throw failure;
+                }
+            }
+        }
+        throw new TimeoutException();
     }
 
     private KafkaLogService createLog(String servers, Map<String, String> properties) {

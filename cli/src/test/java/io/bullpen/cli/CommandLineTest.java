@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +48,20 @@ class CommandLineTest {
 
             CommandResult.runOnCluster(directory, "verify --kafka-timeout 1s --kafka", address)
                     .assertFailure("cannot use Kafka at " + address);
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "bullpen.slowTests", matches = "true", disabledReason = "waits for 25 s")
+    void waitsForKafkaLongerThanTheClientRetries() throws IOException {
+        try (Socket refusingSocket = new Socket()) {
+            refusingSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+
+            CommandResult.runOnCluster(
+                            directory,
+                            "verify --kafka-timeout 25s --kafka",
+                            "127.0.0.1:" + refusingSocket.getLocalPort())
+                    .assertFailure("no answer within 25 s");
         }
     }
 }
