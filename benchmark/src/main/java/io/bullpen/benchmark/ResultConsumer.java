@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the committed rows of some result partitions on its own thread, and reports when it arrived. */
+/** Reads the committed rows of some result partitions on its own thread, and reports when they arrived. */
 final class ResultConsumer implements AutoCloseable {
     /** The first row of each partition's response is decoded, and stands for this many rows at most. */
     private static final int ROWS_PER_SAMPLE = 64;

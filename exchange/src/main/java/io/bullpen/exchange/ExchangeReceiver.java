@@ -1,7 +1,5 @@
 package io.bullpen.exchange;
 
-import java.util.Arrays;
-
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlType;
@@ -10,6 +8,7 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +20,22 @@ final class ExchangeReceiver {
     private final List<ColumnDecoder> decoders = new ArrayList<>();
     private @Nullable RowSorter sorter;
     private int[] arrivalOrder = {};
-    private int[][] batchRows = {}; private int receivedRowCount; private int batchIndex; private long stepNumber;
+    private int[][] batchRows = {};
+    private int receivedRowCount;
+    private int batchIndex;
+    private long stepNumber;
 
     /**
- * A column that is copied into batch order when it is first read. One batch has rows in nearly every cache line of
- * the step, so all remaining batches are copied together.
- */
+     * A column that is copied into batch order when it is first read. One batch has rows in nearly every cache line of
+     * the step, so all remaining batches are copied together.
+     */
     final class ReceivedColumn implements ColumnReader {
         private final Vector stepRows;
-        private final List<Vector> batches = new ArrayList<>(); private long gatheredStepNumber;
+        private final List<Vector> batches = new ArrayList<>();
+        private long gatheredStepNumber;
 
         private ReceivedColumn(Vector stepRows) {
             this.stepRows = stepRows;
-            
         }
 
         /** Returns the vector that holds each step's rows in arrival order. */
@@ -43,14 +45,24 @@ final class ExchangeReceiver {
 
         @Override
         public Vector read() {
-            if (gatheredStepNumber != stepNumber) { gatheredStepNumber = stepNumber; gatherBatches(); }
-return batches.get(batchIndex); }
+            if (gatheredStepNumber != stepNumber) {
+                gatheredStepNumber = stepNumber;
+                gatherBatches();
+            }
+            return batches.get(batchIndex);
+        }
 
-private void gatherBatches() {
-while (batches.size() < batchRows.length) { batches.add(new Vector(stepRows.getType())); }
-for (int index = batchIndex; countBatchRows(index) > 0; index++) { batches.get(index).gather(stepRows, batchRows[index], countBatchRows(index)); } } }
+        private void gatherBatches() {
+            while (batches.size() < batchRows.length) {
+                batches.add(new Vector(stepRows.getType()));
+            }
+            for (int index = batchIndex; countBatchRows(index) > 0; index++) {
+                batches.get(index).gather(stepRows, batchRows[index], countBatchRows(index));
+            }
+        }
+    }
 
-ExchangeReceiver(BatchConsumer downstream, int taskCount) {
+    ExchangeReceiver(BatchConsumer downstream, int taskCount) {
         this.downstream = downstream;
         this.taskCount = taskCount;
     }
@@ -70,14 +82,20 @@ ExchangeReceiver(BatchConsumer downstream, int taskCount) {
             return;
         }
         int[] order = sorter == null ? getArrivalOrder(rowCount) : sorter.sortRows(rowCount);
-        receivedRowCount = rowCount; stepNumber++;
-batchRows = new int[Math.ceilDiv(rowCount, Vector.BATCH_CAPACITY)][];
-Arrays.setAll(batchRows, index -> IntArrays.copy(order, index * Vector.BATCH_CAPACITY, countBatchRows(index)));
-for (batchIndex = 0; batchIndex < batchRows.length; batchIndex++) { downstream.acceptBatch(countBatchRows(batchIndex)); } }
+        receivedRowCount = rowCount;
+        stepNumber++;
+        batchRows = new int[Math.ceilDiv(rowCount, Vector.BATCH_CAPACITY)][];
+        Arrays.setAll(batchRows, index -> IntArrays.copy(order, index * Vector.BATCH_CAPACITY, countBatchRows(index)));
+        for (batchIndex = 0; batchIndex < batchRows.length; batchIndex++) {
+            downstream.acceptBatch(countBatchRows(batchIndex));
+        }
+    }
 
-private int countBatchRows(int index) { return Math.min(receivedRowCount - index * Vector.BATCH_CAPACITY, Vector.BATCH_CAPACITY); }
+    private int countBatchRows(int index) {
+        return Math.min(receivedRowCount - index * Vector.BATCH_CAPACITY, Vector.BATCH_CAPACITY);
+    }
 
-private int decodeMessages(List<ByteSlice> messages) {
+    private int decodeMessages(List<ByteSlice> messages) {
         decoders.forEach(ColumnDecoder::startStep);
         int stepRowCount = 0;
         for (int task = 0; task < messages.size(); task++) {

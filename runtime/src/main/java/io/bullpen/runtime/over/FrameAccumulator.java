@@ -11,7 +11,7 @@ import io.bullpen.runtime.state.ExactSum;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The aggregate of one key's current frame.  */
+/** The aggregate of one key's current frame. */
 abstract class FrameAccumulator {
     /** An estimate of the size of an accumulator's own object. */
     static final int OBJECT_BYTES = 56;

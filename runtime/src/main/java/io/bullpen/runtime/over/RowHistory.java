@@ -230,7 +230,9 @@ final class RowHistory {
     }
 
     long getRetainedBytes() {
-        return words.getRetainedBytes() + nulls.getRetainedBytes() + highWords.getRetainedBytes();
+        return Arrays.stream(activeLanes)
+                .mapToLong(PrefixLane::getRetainedBytes)
+                .sum();
     }
 
     private int computeNextSize(int run) {
