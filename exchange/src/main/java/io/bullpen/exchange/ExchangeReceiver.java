@@ -86,8 +86,9 @@ final class ExchangeReceiver {
         stepNumber++;
         batchRows = new int[Math.ceilDiv(rowCount, Vector.BATCH_CAPACITY)][];
         Arrays.setAll(batchRows, index -> IntArrays.copy(order, index * Vector.BATCH_CAPACITY, countBatchRows(index)));
-        for (batchIndex = 0; batchIndex < batchRows.length; batchIndex++) {
-            downstream.acceptBatch(countBatchRows(batchIndex));
+        for (int index = 0; index < batchRows.length; index++) {
+            batchIndex = index;
+            downstream.acceptBatch(countBatchRows(index));
         }
     }
 
