@@ -94,6 +94,12 @@ but `single` was the fastest in four of six window cells, which showed that comp
 one cluster and log per layout, and repeats each strategy. With 40 million events, a run took 4 to 15 s, `auto` reached 93% to
 108%, and `single` won no cell. The 93% compared two runs of the same strategy, so later rounds now reverse their order.
 
+With 80 million events at dfeee22, `auto` reached 96% to 110% on two layouts. On `scattered`, bars under `single` had another
+checksum than under `auto`. I repeated those two strategies on three clusters and printed each topic's partition count. The
+40 runs with one partition had the same checksum. The one run with another checksum had the same row count and two partitions.
+The default count follows a sampled estimate, and the checksum includes the partition index, which is a fault of the
+comparison. The count of the original run was not recorded, and a checksum without the index has not been run.
+
 ## What failed
 
 **A greedy choice ruined the main job** (396b298, fixed in c138c29). `time` and `single` had to beat the *marginal* cost of

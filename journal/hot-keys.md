@@ -88,6 +88,17 @@ With a single symbol and `basic.sql`, the busiest task took 115, 68, 32 and 9.4 
   never have split. The sample size is now divided among the readers.
 - A cluster with 200 tasks on two cores read no row, and its coordinator lost the lead. On four cores it ran.
 
+## One writer for all queries
+
+On a real cluster, `standard.sql` on one symbol took 26 s with one worker, and about 24 s with two or four. The last two figures
+are from progress lines, because a timeout ended their verification. All wrote at most about 5 million rows/s. A key has the same
+partition in every result topic of one size, and that partition's writer was the key's owner in every query. The balance figure
+excludes writers, so it could not show this.
+
+Writers are now rotated by the query's name (5eae9a2), and the same runs took 32.9, 23.6 and 18.7 s. The change does not affect
+one worker, so its 26 against 33 s comes from noise or other commits. An unsplit key's rows now rarely have their writer in the
+task that computed them; that cost was not measured.
+
 ## Open
 
 - A new hot symbol causes two or three plan versions, because the two-second sample passes through a mixture. With 8 tasks,
