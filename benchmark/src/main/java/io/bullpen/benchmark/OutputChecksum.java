@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A checksum of a result topic that depends on the order of each key's rows, but not on how keys interleave. */
+/** A checksum of a result topic that depends on the order of each key's rows, but not on their partition or on other keys. */
 record OutputChecksum(long rowCount, long hash) {
     private static final int FETCH_WAIT_MILLIS = 100;
 
@@ -33,9 +33,7 @@ record OutputChecksum(long rowCount, long hash) {
                 for (; records.advance(); rowCount[0]++) {
                     long key = hashSlice(records.getKey());
                     hashesByKey.put(
-                            key,
-                            Hashing.mixWord(
-                                    hashesByKey.getOrDefault(key, key + partition) + hashSlice(records.getValue())));
+                            key, Hashing.mixWord(hashesByKey.getOrDefault(key, key) + hashSlice(records.getValue())));
                 }
             });
         }
