@@ -97,8 +97,9 @@ one cluster and log per layout, and repeats each strategy. With 40 million event
 With 80 million events at dfeee22, `auto` reached 96% to 110% on two layouts. On `scattered`, bars under `single` had another
 checksum than under `auto`. I repeated those two strategies on three clusters and printed each topic's partition count. The
 40 runs with one partition had the same checksum. The one run with another checksum had the same row count and two partitions.
-The default count follows a sampled estimate, and the checksum includes the partition index, which is a fault of the
-comparison. The count of the original run was not recorded, and a checksum without the index has not been run.
+The default count follows a sampled estimate, and the checksum included the partition index, which was a fault of the
+comparison. The count of the original run was not recorded. With the index removed (f8893e0), one more run of `scattered`
+had equal checksums for every strategy.
 
 ## What failed
 
