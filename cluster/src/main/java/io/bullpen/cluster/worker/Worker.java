@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
@@ -44,6 +45,7 @@ public final class Worker implements AutoCloseable {
     private final List<PriorityScheduler> taskThreads;
     private final Scope scope;
     private final CatalogLog catalogLog;
+    private final HoldExpiry holdExpiry;
     private final TaskHost host;
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
@@ -62,6 +64,7 @@ public final class Worker implements AutoCloseable {
         this.taskThreads = taskThreads.stream().map(PriorityScheduler::new).toList();
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
+        holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         host = new Host(settings);
     }
 
@@ -104,6 +107,11 @@ public final class Worker implements AutoCloseable {
         }
         failuresByDataflow.values().removeIf(failure -> !catalog.isActive(failure.dataflowId(), failure.generation()));
         catalog.dataflows().values().forEach(dataflow -> startAssignedTasks(dataflow, catalog));
+        if (tasks.keySet().stream()
+                .anyMatch(task -> task.index() == 0
+                        && catalog.listMerges(task.dataflowId()).stream().anyMatch(Merge::isPending))) {
+            holdExpiry.watchVersion(catalog.version());
+        }
         List<NodeMessage.HoldRequest> holds = List.copyOf(deferredHolds);
         deferredHolds.clear();
         holds.forEach(this::onHoldRequest);
@@ -168,6 +176,9 @@ public final class Worker implements AutoCloseable {
         }
         Task task = tasks.get(request.task());
         if (task != null) {
+            if (request.task().index() == 0) {
+                holdExpiry.watchVersion(request.catalogVersion());
+            }
             task.hold(
                     request.catalogVersion(),
                     request.includeReader(),
