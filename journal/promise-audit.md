@@ -1,0 +1,98 @@
+# The promise audit
+
+A model that had written none of the engine reviewed the checks and the newest recovery code, and then ran every fault
+test once on one commit. The questions were whether the checks can fail, whether any had been weakened, and whether the
+guarantees hold on that commit.
+
+One question needs separate machines: is anything acknowledged lost when a machine loses power, is replaced or has a
+wrong clock? A killed process keeps its page cache, and processes on one machine share a clock. Nine machines answer it.
+The other machines only run independent copies of single-machine tests, to finish in 20 minutes instead of three hours.
+
+## Can the checks fail?
+
+No test showed that. `PromiseAuditTest` now alters a correct history in one way at a time:
+
+| Alteration | Checks that fail |
+| --- | --- |
+| A result is missing, in the middle or at the end, or is repeated | exactly once, equality |
+| Results of a key are reversed | order, equality |
+| One value differs | equality |
+| A result arrives before its watermark | order |
+| A result arrives more than 2 s after it | latency |
+| A late record is missing, or a rejected one is repeated | side outputs, equality |
+| An acknowledged source record has other bytes | exactly once |
+| An acknowledged statement is not in the catalog | statements |
+
+All eleven were detected without a change to the audit. It has these limits:
+
+- Latency is checked only for the initial queries, and for about 3 s after each recovery.
+- Statements are checked against the final catalog log. Only records are checked against what clients saw.
+- "Not before its watermark" uses a record's send time, up to 100 ms before its append. Equality covers that interval.
+- The audit does not check the stall targets. It fails only if nothing resumes for 3 minutes.
+
+## Checks that had changed since 5e233d9
+
+| Change | Verdict |
+| --- | --- |
+| 4db991c: the audit reads advances after checkpoints and waits for markers; the statement check reads again | As strict. Each compared two states of different times. The predicates are unchanged |
+| 4db991c: five fixed merge seeds removed | Justified. A seed's run changes with any request, and `commitsNothingAboveAPendingMerge` is a directed test |
+| 20da8c6: `SourceSummary` takes an idle advance as the moment of finality | Correct. The earlier time relaxes the bound on early results, to the true one, and tightens the latency check |
+| 9b364e6: generations of the main dataflow only | Stricter |
+| 0b8de8f: `createsAHistoricalQueryInOneTransaction` waits for the first mark | The same assertion |
+| 4737edd: the oversized record is incompressible | As strict. Kafka limits a batch's compressed size, and lz4 became the default |
+| 5bc73d2: `GrowthTest` allows 30 links per worker instead of 5, and 10% more messages | **Weaker.** The grid justifies it, but its links per worker grow with the square root of the workers, so the bound holds only up to about 200 |
+| `KeySplitChooserTest` starts from a split of the same key; `StorageFaultTest` expects a position of task 0 | Both follow intended changes of behavior |
+| 396ef82: the replay-watermark mutation keeps the record counts | Stricter. It had been detected for an unrelated reason |
+| e39f8e2: `DuckDbComparisonTest` removed | Moved into `RandomQueryTest` |
+
+## Review of the recovery code
+
+Kafka's side was read in stored copies of `TransactionCoordinator`, `Partition` and `LeaderEpochFileCache`, which are older
+than 4.4, so the tests on the bundled broker remain the evidence for that version.
+
+| Subject | Suspicion | Result |
+| --- | --- | --- |
+| Truncated position topic | A broker's start offset moves back after a crash | Safe. In any suffix that contains the last copies, an original is the newest value, and otherwise the last copy is |
+| `AddPartitionsToTxn` with transaction version 2 | A delayed request enters the next transaction | Safe. The coordinator compares the epoch, and each commit raises it |
+| `WriterFencer` | It returns before the markers are written | Safe. The coordinator answers `CONCURRENT_TRANSACTIONS` until then |
+| Leader epochs | Retention or a clean leader change stops queries | Wrong guess. For an epoch below all that it knows, a broker answers with that epoch. A new test confirms it |
+| Earlier merge | Side outputs of the merged dataflow are lost | Safe. They are checked against the merge's own checkpoint |
+| Kafka timeouts | They use the wall clock | **Defect**, found by reading: setting the clock back extended each by that amount. They now use `MonotonicTime` |
+| `--kafka-timeout` | None; two nodes exited in a trial on a busy machine | **Defect**: a starting node gave up after 20 s whatever the option said. Fixed in 023ff1d |
+
+## The run at 023ff1d
+
+The figures are in `docs/guarantees.md` and `docs/simulation.md`. No audited run had a wrong row. 100,000 seeds passed,
+and two of the seven fault tests failed. Neither was repeated on that commit. An eighth, started to make up for the
+faults that seed 112 left unaudited, was stopped after 26 faults when the machine time ran out.
+
+The plan for separate machines was `bullpen bench`. It has one SQL connection and its generator retries for only 20 s, so
+it cannot survive these faults. The fault test's own clients and audit ran instead, with two classes replaced so that they
+start no process and inject no fault.
+
+### Seed 112: no output without a coordinator
+
+Both coordinators were killed 0.3 s after the third plan change in three seconds, while a client sent statements. No task
+failed, and no result was committed for the 3 minutes until the test gave up. The processes were gone before their state
+could be read, so the cause is inferred: only a catalog transaction ends a hold or a pending merge, and nobody was left to
+write one. The documentation admitted this for statements, but not for automatic plan changes and merges. The
+simulation could not notice it, because it checks progress only after the faults have ended. `HoldExpiryTest` reproduces
+both stalls.
+
+| Option | Result |
+| --- | --- |
+| End the hold after a timeout | Not built. A paused leader could then record a change at a time that steps have passed |
+| Exempt the case in the test | Not done. It weakens the test |
+| The sequencer's worker fences the catalog's writer and appends a transaction, after 8 s without a lease renewal | Chosen, in 83bc2bc |
+
+With that change 20,000 seeds passed. On real processes, one of three kills of the only coordinator left the dataflow waiting; output
+resumed after 9.2 s, and the audit found no wrong row. To test its safety against live leaders, 8,000 seeds ran with a
+timeout of 0.7 s instead of 8 s. Workers tried to end a hold 6,367 times, and 7,993 seeds passed. In the other seven no
+statement succeeded after the faults, presumably because workers kept fencing a slow leader. So the timeout must stay
+above a standby's. The auditor wrote this fix, and another model reviewed it.
+
+### Seed 111: 3,213 ms between faults
+
+The slow results were the first of the first healthy interval. Latency had been 5 s just before, while the JVMs were cold
+and a historical query caught up, and its merge then held the main dataflow for 927 ms. No fault had been injected yet.
+This is not fixed: a merge starts even when the main dataflow is itself behind.
