@@ -62,7 +62,7 @@ than 4.4, so the tests on the bundled broker remain the evidence for that versio
 
 ## The run at 023ff1d
 
-The figures are in `docs/guarantees.md` and `docs/simulation.md`. No audited run had a wrong row. 100,000 seeds passed,
+Six audited runs, with 192 faults and 405,214,470 results, had no wrong row. 100,000 seeds passed,
 and two of the seven fault tests failed. Neither was repeated on that commit. An eighth, started to make up for the
 faults that seed 112 left unaudited, was stopped after 26 faults when the machine time ran out.
 
@@ -96,3 +96,10 @@ above a standby's. The auditor wrote this fix, and another model reviewed it.
 The slow results were the first of the first healthy interval. Latency had been 5 s just before, while the JVMs were cold
 and a historical query caught up, and its merge then held the main dataflow for 927 ms. No fault had been injected yet.
 This is not fixed: a merge starts even when the main dataflow is itself behind.
+
+## The repeat at 83bc2bc
+
+Seeds 110 to 116 ran again after the fix; `docs/guarantees.md` has the figures. Seeds 111 and 112 passed, but a seed does
+not fix timing, so that proves nothing about either cause. Seed 116 missed the latency limit instead: 2,873 ms directly
+after the first start, and 2,028 ms directly after all nodes were restarted. Both misses of the two rounds therefore
+follow a cold start of every process on eight cores. That remains unfixed.
