@@ -113,3 +113,21 @@ What remains, in order:
 - **Collections.** A young collection takes 20 to 500 ms, and among 200 workers there are several per second.
 - **The writer of the hot symbol's partition** took 11 MB/s in G, against a mean of 1 MB/s. The slowest commits while a
   backlog drains are those of the largest writers.
+
+## Third round: questions
+
+A second reading of the stage logs of run I showed three things.
+
+- Checkpoints began 25.4, 30.4, 35.3, 40.4 and 45.4 s into a minute. An interval of 5 s keeps its phase, and this phase put
+  every checkpoint directly behind the results of the 5 s windows (`checkpoint-timing.md`).
+- After the pause, all but two writers had committed the backlog in 5 s. One then spent 3.5 s on a commit of 72 MB. Its
+  sink counted those bytes against its limit, so no step started anywhere, and a second backlog formed. The commit in
+  flight no longer counts.
+- In the worst second, commits of a few bytes took 1.4 s, so a broker had stalled. The brokers had no collection logs.
+
+The questions:
+
+1. Are the brokers' stalls garbage collections, and do other JVM options suit a one-core worker better? A fifth of the
+   cluster at a fifth of the rate puts the same load on each node, and can run the variants side by side.
+2. On 200 workers, do the latency, the drain time and the latency with checkpoints now meet their targets?
+3. Does one coordinator start, checkpoint and recover 1,000 nodes, and with which latency?

@@ -16,10 +16,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -44,6 +47,7 @@ final class BenchmarkRun {
     private final Consumer<String> progress;
     private final Sampler sampler;
     private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
+    private final SortedMap<Duration, String> pendingStatements;
     private List<String> retainedQueryNames = List.of();
     private @Nullable LatencyRecorder latency;
     private @Nullable ResultConsumerGroup consumer;
@@ -62,6 +66,7 @@ final class BenchmarkRun {
         this.processes = processes;
         this.progress = progress;
         sampler = new Sampler(cluster, processes);
+        pendingStatements = new TreeMap<>(settings.statementsByTime());
     }
 
     /** Measures from the end of the warm-up to the end of the feed. Rows that arrive later still count for latency. */
@@ -81,6 +86,7 @@ final class BenchmarkRun {
                     takeSample(generator);
                     killWorkerIfDue(generator.getStart());
                     probeMemoryIfDue(generator.getStart());
+                    executeDueStatements(generator.getStart());
                     Thread.sleep(SAMPLE_INTERVAL);
                 }
                 generator.getCompletion().join();
@@ -165,6 +171,14 @@ final class BenchmarkRun {
                 .filter(time -> Instant.now().isAfter(feedStart.plus(time)))
                 .ifPresent(time -> memoryProbes.add(
                         CompletableFuture.supplyAsync(() -> MemoryProbe.measureWorkers(processes, time))));
+    }
+
+    private void executeDueStatements(Instant feedStart) throws SQLException {
+        Map<Duration, String> due = pendingStatements.headMap(Duration.between(feedStart, Instant.now()));
+        if (!due.isEmpty()) {
+            cluster.executeStatements(List.copyOf(due.values()));
+            due.clear();
+        }
     }
 
     private Duration createQueries() throws SQLException {

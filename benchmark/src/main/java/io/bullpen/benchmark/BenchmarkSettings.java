@@ -4,6 +4,7 @@ import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.reference.verification.VerificationOptions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param latencyQueryCount how many random queries have their latency measured, or null for all
  * @param workerKillTime when, after the start of a paced feed, the last worker gets SIGKILL; null for never
  * @param memoryProbeTimes when, after the start of a paced feed, the live heap of the workers is measured
+ * @param statementsByTime the SQL to execute at times after the start of a paced feed
  */
 public record BenchmarkSettings(
         Workload workload,
@@ -27,6 +29,7 @@ public record BenchmarkSettings(
         @Nullable Integer latencyQueryCount,
         @Nullable Duration workerKillTime,
         List<Duration> memoryProbeTimes,
+        Map<Duration, String> statementsByTime,
         boolean comparesStrategies) {
     private static final Duration MAX_UNTRUNCATED_DURATION = Duration.ofMinutes(3);
     private static final long REFERENCE_QUERY_EVENTS_PER_CORE = 200_000_000;

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.HdrHistogram.Histogram;
 
@@ -22,6 +24,7 @@ final class LatencyRecorder {
     private final Histogram recentLatency = new Histogram(SIGNIFICANT_DIGITS);
 
     private final List<Long> maxMillisBySecond = new ArrayList<>();
+    private final SortedMap<Long, Histogram> latenciesByMinute = new TreeMap<>();
     private long lastArrivalNanos = Long.MAX_VALUE;
     private long longestGapNanos;
 
@@ -29,6 +32,7 @@ final class LatencyRecorder {
      * {@code visible} counts from the event time, and the others from the scheduled send time.
      *
      * @param maxMillisBySecond by the second of arrival after {@code start}; 0 if no row arrived
+     * @param p99MillisByMinute by the minute of the send time after {@code start}, for the minutes that have rows
      */
     record Summary(
             Histogram overall,
@@ -38,7 +42,8 @@ final class LatencyRecorder {
             int queryCount,
             long longestGapMillis,
             Instant start,
-            List<Long> maxMillisBySecond) {}
+            List<Long> maxMillisBySecond,
+            List<Long> p99MillisByMinute) {}
 
     /** {@code sendTimes} maps a watermark to the scheduled send time of the record that reaches it. */
     LatencyRecorder(LongFunction<OptionalLong> sendTimes, long warmUpEndNanos) {
@@ -57,6 +62,11 @@ final class LatencyRecorder {
         if (sendNanos.getAsLong() >= warmUpEndNanos) {
             commitLatencies
                     .computeIfAbsent(query, _ -> new Histogram(SIGNIFICANT_DIGITS))
+                    .recordValueWithCount(latencyMillis, rowCount);
+            latenciesByMinute
+                    .computeIfAbsent(
+                            TimeUnit.NANOSECONDS.toMinutes(sendNanos.getAsLong() - warmUpEndNanos),
+                            _ -> new Histogram(SIGNIFICANT_DIGITS))
                     .recordValueWithCount(latencyMillis, rowCount);
             visibleLatency.recordValueWithCount(roundUpToMillis(arrivalNanos - watermarkNanos), rowCount);
             recordArrival(arrivalNanos, latencyMillis);
@@ -96,7 +106,10 @@ final class LatencyRecorder {
                         commitLatencies.size(),
                         roundUpToMillis(longestGapNanos),
                         Instant.EPOCH.plusNanos(warmUpEndNanos),
-                        List.copyOf(maxMillisBySecond)));
+                        List.copyOf(maxMillisBySecond),
+                        latenciesByMinute.values().stream()
+                                .map(minute -> minute.getValueAtPercentile(99))
+                                .toList()));
     }
 
     private static long roundUpToMillis(long nanos) {

@@ -149,6 +149,7 @@ record Measurements(
         addPercentiles(section, "worst_query", summary.worstQuery());
         addPercentiles(section, "trade_to_visible", summary.visible());
         section.addValue("longest_output_gap_ms", summary.longestGapMillis());
+        section.addValue("p99_ms_by_minute", summary.p99MillisByMinute());
         section.addValue("max_ms_by_second", summary.maxMillisBySecond());
         section.addValue(
                 "seconds_above_2000_ms",

@@ -78,6 +78,8 @@ public record Catalog(
                 case PlanEntry entry -> newPlans.put(entry.dataflowId(), entry);
                 case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
+                case CatalogChange.SetTiming(String table, StreamTiming timing) ->
+                    newStreams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
                 case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
                     newReferences.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
                 case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->

@@ -13,6 +13,7 @@ public sealed interface CatalogChange
                 UserEntry,
                 CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
+                CatalogChange.SetTiming,
                 CatalogChange.AddMark,
                 CatalogChange.CompleteMerge,
                 CatalogChange.ChangeReference,
@@ -21,6 +22,9 @@ public sealed interface CatalogChange
                 CatalogChange.RemoveDataflow {
     /** Appends to {@link StreamEntry#advances}. */
     record AdvanceWatermarks(String table, List<SourcePoint> points) implements CatalogChange {}
+
+    /** Replaces {@link StreamEntry#timing}. */
+    record SetTiming(String table, StreamTiming timing) implements CatalogChange {}
 
     /** Adds to {@link StreamEntry#marks}. {@code startOffsets} are the first retained offsets, by partition. */
     record AddMark(String table, ReplayMark mark, List<Long> startOffsets) implements CatalogChange {}

@@ -12,19 +12,17 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A stream table and the stored input that affects its watermarks.
  *
- * @param idleTimeoutNanos the value of {@code 'idle-timeout'}, or null if it is off
  * @param advances watermarks raised without data, including those with which new partitions joined; one per offset
  * @param committedSideOutputs by partition, the offsets whose side outputs were committed by removed dataflows
  * @param marks where reading can begin with a known watermark
  */
 public record StreamEntry(
         StreamTable table,
-        @Nullable Long idleTimeoutNanos,
+        StreamTiming timing,
         String topicId,
         int partitionCount,
         List<SourcePoint> advances,
@@ -34,14 +32,14 @@ public record StreamEntry(
 
     private record Location(int partition, long offset) {}
 
-    /** Creates an entry without an idle timeout or marks. */
+    /** Creates an entry with the default timing and without marks. */
     public StreamEntry(
             StreamTable table,
             String topicId,
             int partitionCount,
             List<SourcePoint> advances,
             Map<Integer, List<OffsetRange>> committedSideOutputs) {
-        this(table, null, topicId, partitionCount, advances, committedSideOutputs, List.of());
+        this(table, StreamTiming.DEFAULT, topicId, partitionCount, advances, committedSideOutputs, List.of());
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -59,9 +57,12 @@ public record StreamEntry(
                 .reduce(point.watermarkNanos(), Math::max);
     }
 
+    StreamEntry withTiming(StreamTiming newTiming) {
+        return new StreamEntry(table, newTiming, topicId, partitionCount, advances, committedSideOutputs, marks);
+    }
+
     StreamEntry withPartitionCount(int newPartitionCount) {
-        return new StreamEntry(
-                table, idleTimeoutNanos, topicId, newPartitionCount, advances, committedSideOutputs, marks);
+        return new StreamEntry(table, timing, topicId, newPartitionCount, advances, committedSideOutputs, marks);
     }
 
     /** Returns this entry with the side outputs that the stopped dataflow {@code removed} has committed. */
@@ -87,13 +88,13 @@ public record StreamEntry(
                 (earlier, added) -> Stream.concat(earlier.stream(), added.stream())
                         .distinct()
                         .toList()));
-        return new StreamEntry(table, idleTimeoutNanos, topicId, partitionCount, advances, merged, marks);
+        return new StreamEntry(table, timing, topicId, partitionCount, advances, merged, marks);
     }
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points) {
         List<SourcePoint> all = retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
-        return new StreamEntry(table, idleTimeoutNanos, topicId, partitionCount, all, committedSideOutputs, marks);
+        return new StreamEntry(table, timing, topicId, partitionCount, all, committedSideOutputs, marks);
     }
 
     /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
@@ -109,8 +110,7 @@ public record StreamEntry(
                 .toList();
         List<SourcePoint> newAdvances =
                 retainHighest(advances.stream(), point -> expired.test(point) ? 0 : point.offset());
-        return new StreamEntry(
-                table, idleTimeoutNanos, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
+        return new StreamEntry(table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
     }
 
     private static List<SourcePoint> retainHighest(

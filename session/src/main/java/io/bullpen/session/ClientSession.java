@@ -76,6 +76,7 @@ final class ClientSession implements SqlSession {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> writes.createQuery(create));
             case Statement.Drop drop -> prepareDrop(drop);
+            case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
             case Statement.CopyIn copy -> Execution.withoutRows(() -> writes.startCopy(copy));
             case Statement.Insert insert -> Execution.withoutRows(() -> writes.insertRows(insert));

@@ -104,6 +104,12 @@ final class WriteCommands {
         return new Result.Completion("DROP USER");
     }
 
+    Result setTableOptions(Statement.SetTableOptions statement) throws InterruptedException {
+        checkTablePrivilege();
+        awaitChange(_ -> editor.setTableOptions(statement));
+        return new Result.Completion("ALTER TABLE");
+    }
+
     Result advanceWatermark(Statement.AdvanceWatermark statement) throws InterruptedException {
         checkTablePrivilege();
         awaitChange(notices -> editor.advanceWatermark(statement, notices));

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.catalog.StreamTiming;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.SqlState;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TableStatementsTest extends SessionFixture {
@@ -59,6 +61,21 @@ class TableStatementsTest extends SessionFixture {
         assertFails("DROP TABLE trades", SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "read by q");
         execute("DROP QUERY q; DROP TABLE trades; DROP TABLE IF EXISTS trades");
         assertThat(control.catalog.streams()).isEmpty();
+    }
+
+    @Test
+    void changesOnlyTheNamedOptions() throws Exception {
+        execute(CREATE_TRADES);
+
+        execute("ALTER TABLE trades SET ('idle-timeout' = '2 s', 'checkpoint-interval' = '1 min')");
+        execute("ALTER TABLE trades SET ('idle-timeout' = 'off')");
+        assertFails("ALTER TABLE trades SET ('format' = 'avro')", SqlState.INVALID_PARAMETER_VALUE, "'idle-timeout'");
+        assertFails(
+                "ALTER TABLE trades SET ('checkpoint-interval' = 'off')", SqlState.INVALID_PARAMETER_VALUE, "positive");
+
+        assertThat(control.catalog.getStream("trades").timing())
+                .isEqualTo(new StreamTiming(
+                        Map.of("idle-timeout", "off", "checkpoint-interval", "1 min"), null, 60_000_000_000L));
     }
 
     @Test

@@ -56,7 +56,12 @@ final class DefinitionParser {
 
     Statement readAlter() {
         return switch (readObjectKind()) {
-            case TABLE -> readAdvanceWatermark();
+            case TABLE -> {
+                String table = data.readTableName();
+                yield cursor.peekToken().matches("set")
+                        ? new Statement.SetTableOptions(table, TableParser.readChangedOptions(cursor))
+                        : readAdvanceWatermark(table);
+            }
             case USER -> readUserAttributes();
             case QUERY -> {
                 String name = readName();
@@ -66,8 +71,7 @@ final class DefinitionParser {
         };
     }
 
-    private Statement readAdvanceWatermark() {
-        String table = data.readTableName();
+    private Statement readAdvanceWatermark(String table) {
         cursor.expectTokens("advance", "watermark", "to");
         cursor.tryConsume("timestamp");
         long timeNanos =

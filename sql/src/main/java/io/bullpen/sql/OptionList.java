@@ -24,6 +24,16 @@ final class OptionList {
         }
     }
 
+    private OptionList() {}
+
+    /** Reads {@code SET ('name' = 'value', ...)}, which must be next. */
+    static OptionList readSetClause(TokenCursor cursor, List<String> knownNames) {
+        OptionList options = new OptionList();
+        cursor.expectTokens("set");
+        cursor.forEachElement(() -> options.readOption(cursor, knownNames));
+        return options;
+    }
+
     private void readOption(TokenCursor cursor, List<String> knownNames) {
         Token key = cursor.readToken(Token.Kind.STRING, "an option name in single quotes");
         String name = key.value().toLowerCase(Locale.ROOT);

@@ -48,6 +48,12 @@ public sealed interface Statement {
     record AdvanceWatermark(
             String table, long timeNanos, @Nullable Integer partition, boolean force) implements Statement {}
 
+    /** Changes some of the options of a stream, and keeps the others. */
+    record SetTableOptions(String table, Map<String, String> options) implements Statement {
+        /** The options that can change after {@code CREATE TABLE}. */
+        public static final List<String> NAMES = List.of("idle-timeout", "checkpoint-interval");
+    }
+
     /** Refreshes the statistics of {@code table}, or of every stream if it is null. */
     record Analyze(@Nullable String table) implements Statement {}
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -32,6 +33,7 @@ final class TableParser {
             "partitioned-by",
             "partitioner",
             "idle-timeout",
+            "checkpoint-interval",
             "max-future-skew",
             "timestamp-unit",
             StreamTable.PROPERTY_PREFIX + "*");
@@ -59,6 +61,22 @@ final class TableParser {
         cursor.forEachElement(this::readElement);
         OptionList options = new OptionList(cursor, OPTION_NAMES);
         return timeColumn == null && options.toMap().isEmpty() ? buildReferenceTable() : buildStreamTable(options);
+    }
+
+    /** Reads the clause of {@code ALTER TABLE ... SET}. */
+    static Map<String, String> readChangedOptions(TokenCursor cursor) {
+        OptionList options = OptionList.readSetClause(cursor, Statement.SetTableOptions.NAMES);
+        validateTiming(options);
+        return options.toMap();
+    }
+
+    private static void validateTiming(OptionList options) {
+        if (!options.hasValue("idle-timeout", "off")) {
+            options.findValue(
+                    "idle-timeout", Intervals::tryParsePositiveDuration, "'off' or a positive duration such as '30 s'");
+        }
+        options.findValue(
+                "checkpoint-interval", Intervals::tryParsePositiveDuration, "a positive duration such as '5 s'");
     }
 
     private void readElement() {
@@ -162,10 +180,7 @@ final class TableParser {
         int timeColumnIndex = getTimeColumnIndex();
         ClientProperties.validateOptions(options);
         options.findValue("connector", text -> text.equalsIgnoreCase("kafka") ? text : null, "'kafka'");
-        if (!options.hasValue("idle-timeout", "off")) {
-            options.findValue(
-                    "idle-timeout", Intervals::tryParsePositiveDuration, "'off' or a positive duration such as '30 s'");
-        }
+        validateTiming(options);
         String topic = options.findValue(
                 "topic", text -> TOPIC_NAME.matcher(text).matches() ? text : null, "the name of one Kafka topic");
         DataFormat format = options.findFormat();

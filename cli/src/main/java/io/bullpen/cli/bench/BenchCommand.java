@@ -114,6 +114,12 @@ public final class BenchCommand implements Callable<Integer> {
                     "Measure the workers' live heap at these times of a paced feed. Each forces a full collection.")
     private List<Duration> memoryProbeTimes = new ArrayList<>();
 
+    @Option(
+            names = "--execute",
+            paramLabel = "AFTER=SQL",
+            description = "Execute a statement this long into a paced feed. Repeatable.")
+    private Map<Duration, String> statementsByTime = new TreeMap<>();
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
 
@@ -203,6 +209,7 @@ public final class BenchCommand implements Callable<Integer> {
                 latencyQueryCount,
                 workerKillTime,
                 memoryProbeTimes,
+                statementsByTime,
                 comparesStrategies);
     }
 }

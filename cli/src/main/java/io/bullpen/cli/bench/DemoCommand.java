@@ -91,6 +91,6 @@ public final class DemoCommand implements Callable<Integer> {
                 Parallelism.ofThreads(1));
         Workload workload =
                 Workload.readDirectory(directory, Path.of("standard.sql"), Map.of(), Map.of("format", "json"));
-        return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1.0, null, null, List.of(), false);
+        return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1.0, null, null, List.of(), Map.of(), false);
     }
 }

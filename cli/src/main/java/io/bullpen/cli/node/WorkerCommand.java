@@ -41,15 +41,8 @@ public final class WorkerCommand implements Callable<Integer> {
             paramLabel = "DURATION",
             defaultValue = "100ms",
             description =
-                    "The least time between steps, or 1 ms per task if that is more. A longer one costs latency and saves CPU.")
+                    "The least time between steps, which a large cluster raises. A longer one costs latency and saves CPU.")
     private Duration stepInterval = Duration.ZERO;
-
-    @Option(
-            names = "--checkpoint-interval",
-            paramLabel = "DURATION",
-            defaultValue = "5s",
-            description = "The time between checkpoints, and so the most that a recovery replays.")
-    private Duration checkpointInterval = Duration.ZERO;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -67,7 +60,7 @@ public final class WorkerCommand implements Callable<Integer> {
                         node.getDataDirectory().resolve("spill"))
                 .withIntervals(
                         Math.clamp(stepInterval.toMillis(), 1, Integer.MAX_VALUE),
-                        Math.clamp(checkpointInterval.toMillis(), 1, Integer.MAX_VALUE));
+                        TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
         Worker worker = new Worker(id, environment, taskThreads, settings);
         worker.start();

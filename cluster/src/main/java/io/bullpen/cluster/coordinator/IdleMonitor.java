@@ -35,7 +35,7 @@ final class IdleMonitor {
     void start() {
         term.repeatWithDelay(POLL_MILLIS, () -> {
             List<StreamEntry> streams = control.getCatalog().streams().values().stream()
-                    .filter(stream -> stream.idleTimeoutNanos() != null)
+                    .filter(stream -> stream.timing().idleTimeoutNanos() != null)
                     .toList();
             partitionsByTable
                     .keySet()

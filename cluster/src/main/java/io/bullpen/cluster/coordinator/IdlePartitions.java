@@ -50,7 +50,7 @@ final class IdlePartitions {
         if (reached.size() != offsets.size()) {
             return List.of();
         }
-        long timeoutMillis = Math.ceilDiv(Objects.requireNonNull(stream.idleTimeoutNanos()), NANOS_PER_MILLI);
+        long timeoutMillis = Math.ceilDiv(Objects.requireNonNull(stream.timing().idleTimeoutNanos()), NANOS_PER_MILLI);
         Predicate<SourcePoint> idle = point -> {
             End end = Objects.requireNonNull(endsByPartition.get(point.partition()));
             return point.offset() == end.offset() && nowMillis - end.sinceMillis() >= timeoutMillis;

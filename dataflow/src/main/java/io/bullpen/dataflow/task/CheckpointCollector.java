@@ -30,6 +30,11 @@ final class CheckpointCollector {
         return !open && end.isAbove(position) && elapsedMillis >= intervalMillis;
     }
 
+    /** Returns the position of the open checkpoint, or else of the last complete one. */
+    Position getPosition() {
+        return position;
+    }
+
     void openCheckpoint(Position end) {
         open = true;
         position = end;

@@ -32,6 +32,7 @@ final class Sequencer {
     private final RowBudget rowBudget;
     private NavigableSet<Long> cutTimes = new TreeSet<>();
     private boolean requiresWholeTimestamps;
+    private CheckpointSchedule checkpointSchedule = new CheckpointSchedule(List.of());
     private Catalog catalog = Catalog.EMPTY;
 
     /** The position of a pending merge, which no step passes. */
@@ -70,8 +71,11 @@ final class Sequencer {
         catalog = newCatalog;
         stop = Position.atTime(catalog.findStopNanos(context.id().dataflowId()));
         cutTimes = catalog.listCutTimes(context.id().dataflowId());
-        requiresWholeTimestamps = catalog.listQueries(context.id().dataflowId()).stream()
+        List<LogicalNode> nodes = catalog.listQueries(context.id().dataflowId()).stream()
                 .flatMap(entry -> entry.query().plan().listNodes().stream())
+                .toList();
+        checkpointSchedule = CheckpointSchedule.forNodes(nodes);
+        requiresWholeTimestamps = nodes.stream()
                 .anyMatch(node -> node instanceof LogicalNode.Over over
                         && over.calls().stream().anyMatch(call -> call.frame().unit() == Frame.Unit.RANGE));
         tryStartStep();
@@ -147,14 +151,25 @@ final class Sequencer {
         return requiresWholeTimestamps ? Position.atTime(limit.timeNanos() + 1) : limit;
     }
 
-    /** A pending merge needs a checkpoint at once. Any other one waits a little for a step that closes no windows. */
+    /** A pending merge needs a checkpoint at once. */
     private boolean isCheckpointDue(Position end) {
         if (end.equals(stop) && !context.dataflow().primary()) {
             return checkpoints.isDue(end, 0);
         }
-        long checkpointIntervalMillis = context.getSettings().checkpointIntervalMillis();
         return checkpoints.isDue(
-                end, checkpointIntervalMillis + (passesWholeSecond(end) ? checkpointIntervalMillis / 5 : 0));
+                end, checkpointSchedule.adjustInterval(getCheckpointIntervalMillis(end), lastEnd, end));
+    }
+
+    /** A cut since the last checkpoint limits the interval, because statements wait for dropped queries to be removed. */
+    private long getCheckpointIntervalMillis(Position end) {
+        long defaultMillis = context.getSettings().checkpointIntervalMillis();
+        Long optionNanos =
+                catalog.getStream(context.dataflow().table()).timing().checkpointIntervalNanos();
+        long intervalMillis = optionNanos == null ? defaultMillis : TimeUnit.NANOSECONDS.toMillis(optionNanos);
+        Long lastCutNanos = cutTimes.floor(end.timeNanos());
+        return lastCutNanos != null && lastCutNanos > checkpoints.getPosition().timeNanos()
+                ? Math.min(intervalMillis, defaultMillis)
+                : intervalMillis;
     }
 
     private void startStep(Position end, boolean full) {

@@ -142,10 +142,11 @@ final class StepRunner {
 
     private void logStage(PendingStep step, int stage, long startMillis) {
         LOGGER.debug(
-                "task={} step={} step_end={} stage={} start={} end={}",
+                "task={} step={} step_end={} checkpoint={} stage={} start={} end={}",
                 context.id().index(),
                 step.getAnnouncement().step(),
                 TimeUnit.NANOSECONDS.toMillis(step.getInterval().end().timeNanos()),
+                step.getAnnouncement().checkpoint(),
                 stage,
                 startMillis,
                 context.scope().getEpochMillis());

@@ -6,6 +6,7 @@ import java.nio.file.Path;
  * The limits and intervals of a task. None of them affects results.
  *
  * @param stepIntervalMillis the least time between steps when there is no backlog; it trades latency for batch size
+ * @param checkpointIntervalMillis the default of a table's {@code 'checkpoint-interval'}
  * @param maxStepRows the rows that one reader releases in a step, approximately
  * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
  * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
@@ -25,11 +26,13 @@ public record TaskSettings(
         int chainLength,
         int maxSingleRowTasks,
         Path spillDirectory) {
+    public static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 5000;
+
     /** Returns the defaults for a task that may use {@code heapBytes} in all. */
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
         return new TaskSettings(
                 100,
-                5000,
+                DEFAULT_CHECKPOINT_INTERVAL_MILLIS,
                 Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),

@@ -9,6 +9,8 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.plan.physical.StandingQuery;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,9 +42,10 @@ final class TransactionalSink {
 
     private static final class Transaction {
         final List<RecordChunk> chunks = new ArrayList<>();
-        final List<TaskGraph.OutputChunk> results = new ArrayList<>();
+        final Int2LongMap rowCountsByQuery = new Int2LongOpenHashMap();
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         long byteCount;
+        long errorRowCount;
         int stepCount;
         boolean storesReadPositions;
     }
@@ -64,12 +67,15 @@ final class TransactionalSink {
     /** Adds all of this writer's rows of the step that ends at {@code end}. The future completes on the task's thread. */
     CompletableFuture<Void> addStep(Position end, List<TaskGraph.OutputChunk> chunks) {
         for (TaskGraph.OutputChunk chunk : chunks) {
-            LogPartition partition = chunk.output() == StandingQuery.ERROR_OUTPUT
-                    ? context.host().getNamespace().getErrorPartition()
-                    : new LogPartition(Objects.requireNonNull(topicsByQuery.get(chunk.queryId())), chunk.output());
-            addChunk(new RecordChunk(partition, chunk.records()));
+            if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
+                addChunk(new RecordChunk(context.host().getNamespace().getErrorPartition(), chunk.records()));
+                next.errorRowCount += chunk.rowCount();
+            } else {
+                String topic = Objects.requireNonNull(topicsByQuery.get(chunk.queryId()));
+                addChunk(new RecordChunk(new LogPartition(topic, chunk.output()), chunk.records()));
+                next.rowCountsByQuery.mergeLong(chunk.queryId(), chunk.rowCount(), Long::sum);
+            }
         }
-        next.results.addAll(chunks);
         next.stepCount++;
         position = end;
         return next.committed;
@@ -109,7 +115,7 @@ final class TransactionalSink {
         transaction.chunks.add(PositionLog.encodeProgress(context.host().getNamespace(), id.dataflowId(), progress));
         committing = true;
         long startMillis = context.scope().getElapsedMillis();
-        context.scope().whenDone(writer.commit(transaction.chunks), _ -> {
+        context.scope().whenDone(writer.commit(List.copyOf(transaction.chunks)), _ -> {
             committing = false;
             context.addToMetric(TaskMetric.COMMITS, 1);
             long durationMillis = context.scope().getElapsedMillis() - startMillis;
@@ -122,13 +128,17 @@ final class TransactionalSink {
                     durationMillis,
                     context.scope().getEpochMillis());
             finishCommit(transaction, end);
-            flush();
         });
+        // The writer keeps a compressed copy, so the rows need not stay in memory twice during a slow commit.
+        transaction.chunks.clear();
     }
 
-    /** Returns true while the task must neither return step credits nor fetch. */
+    /**
+     * Returns true while the task must neither return step credits nor fetch. The commit in flight does not count: a
+     * large one would stop all tasks, and this writer, which is the bottleneck, would then wait for its next rows.
+     */
     boolean isFull() {
-        return uncommittedBytes > 2 * context.getSettings().maxStepBytes();
+        return next.byteCount > 2 * context.getSettings().maxStepBytes();
     }
 
     long getUncommittedBytes() {
@@ -153,15 +163,13 @@ final class TransactionalSink {
         committedPosition = end;
         uncommittedBytes -= transaction.byteCount;
         context.addToMetric(TaskMetric.OUTPUT_BYTES, transaction.byteCount);
-        for (TaskGraph.OutputChunk chunk : transaction.results) {
-            if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
-                context.addToMetric(TaskMetric.ERROR_ROWS, chunk.rowCount());
-            } else {
-                context.addToMetric(TaskMetric.OUTPUT_ROWS, chunk.rowCount());
-                committedRowCounts.merge(chunk.queryId(), (long) chunk.rowCount(), Long::sum);
-            }
-        }
+        context.addToMetric(TaskMetric.ERROR_ROWS, transaction.errorRowCount);
+        transaction.rowCountsByQuery.forEach((queryId, rowCount) -> {
+            context.addToMetric(TaskMetric.OUTPUT_ROWS, rowCount);
+            committedRowCounts.merge(queryId, rowCount, Long::sum);
+        });
         transaction.committed.complete(null);
+        flush();
         commitListener.run();
     }
 }

@@ -132,6 +132,7 @@ public final class SimulatedCluster {
             case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
             case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);
             case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});
+            case Statement.SetTableOptions set -> editor.setTableOptions(set);
             case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
             default -> throw new IllegalArgumentException("the simulation cannot execute " + sql);
         });

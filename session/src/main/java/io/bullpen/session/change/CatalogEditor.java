@@ -107,6 +107,10 @@ public final class CatalogEditor {
         return enqueueStatement(_ -> {}, context -> OutputTopics.purgeTopics(context, statement));
     }
 
+    public CompletableFuture<Catalog> setTableOptions(Statement.SetTableOptions statement) {
+        return enqueueStatement(_ -> {}, context -> new TableChanges(context).setOptions(statement));
+    }
+
     public CompletableFuture<Catalog> advanceWatermark(Statement.AdvanceWatermark statement, Consumer<String> notices) {
         return enqueueStatement(notices, context -> WatermarkChanges.advanceWatermark(context, statement));
     }

@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.catalog.StreamTiming;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.RemoteTopic;
@@ -20,10 +21,11 @@ import io.bullpen.sql.lexer.Intervals;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** {@code CREATE TABLE} and {@code DROP TABLE}. */
+/** {@code CREATE TABLE}, {@code ALTER TABLE ... SET} and {@code DROP TABLE}. */
 final class TableChanges {
     private static final int MAX_LISTED_QUERIES = 5;
 
@@ -50,6 +52,12 @@ final class TableChanges {
                                 createStream(table, topic.orElseThrow(() -> createMissingTopicError(declared))));
             }
         };
+    }
+
+    CompletableFuture<Catalog> setOptions(Statement.SetTableOptions statement) {
+        StreamEntry stream = CatalogLookup.requireStream(context.catalog(), statement.table());
+        return context.recordChanges(List.of(new CatalogChange.SetTiming(
+                stream.table().name(), applyOptions(stream.timing(), statement.options()))));
     }
 
     CompletableFuture<Catalog> dropTable(Statement.Drop statement) {
@@ -86,7 +94,7 @@ final class TableChanges {
         }
         StreamEntry entry = new StreamEntry(
                 bindPartitionCount(table, topic.partitionCount()),
-                Intervals.tryParseDuration(table.options().getOrDefault("idle-timeout", "off")),
+                applyOptions(StreamTiming.DEFAULT, table.options()),
                 topic.id(),
                 topic.partitionCount(),
                 List.of(),
@@ -104,6 +112,16 @@ final class TableChanges {
                     }
                     return context.recordChanges(List.of(entry));
                 });
+    }
+
+    private static StreamTiming applyOptions(StreamTiming timing, Map<String, String> options) {
+        Map<String, String> written = new TreeMap<>(timing.written());
+        written.putAll(options);
+        written.keySet().retainAll(Statement.SetTableOptions.NAMES);
+        return new StreamTiming(
+                written,
+                Intervals.tryParseDuration(written.getOrDefault("idle-timeout", "")),
+                Intervals.tryParseDuration(written.getOrDefault("checkpoint-interval", "")));
     }
 
     private void checkNoReaders(String table) {

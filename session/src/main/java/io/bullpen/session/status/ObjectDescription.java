@@ -22,6 +22,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** {@code DESCRIBE}: one row for each column of a table or a query, then one for each of its properties. */
@@ -56,7 +57,9 @@ public final class ObjectDescription {
 
     private void addStream(StreamTable table, Namespace namespace) {
         addColumns(table.columns());
-        addOptions(table.options());
+        Map<String, String> options = new TreeMap<>(table.options());
+        options.putAll(catalog.getStream(table.name()).timing().written());
+        addOptions(options);
         String latenessSeconds = BigDecimal.valueOf(table.latenessNanos(), 9)
                 .stripTrailingZeros()
                 .toPlainString();

@@ -1,0 +1,66 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.session.lookup.CatalogLookup;
+import org.junit.jupiter.api.Test;
+
+class TableOptionsTest extends ClusterFixture {
+    @Test
+    void changesTheCheckpointIntervalOfARunningDataflow() {
+        startCluster("off");
+        runFeed(3000);
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runFeed(2000);
+        long checkpointNanos = getCheckpointNanos();
+        runFeed(10_000);
+        assertThat(getCheckpointNanos()).isEqualTo(checkpointNanos);
+
+        cluster.getProcess("worker").kill();
+        cluster.restartNode("worker");
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '2 s')");
+        runFeed(10_000);
+
+        assertThat(getCheckpointNanos()).isGreaterThan(checkpointNanos);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void removesADroppedQueryDespiteALongCheckpointInterval() {
+        startCluster("off");
+        execute("CREATE QUERY dropped AS SELECT name FROM events");
+        runFeed(10_000);
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        execute("DROP QUERY dropped");
+        runFeed(10_000);
+
+        assertThat(getCatalog().queries().values())
+                .extracting(entry -> entry.query().name())
+                .containsExactly("totals");
+    }
+
+    @Test
+    void idleTimeoutReleasesAStalledTable() {
+        startCluster("off");
+        runFeed(3000);
+        simulator.runFor(5000);
+        assertThat(getCatalog().getStream("events").advances()).isEmpty();
+        long stalledNanos = getCheckpointNanos();
+
+        execute("ALTER TABLE events SET ('idle-timeout' = '1 s')");
+        simulator.runFor(8000);
+
+        assertThat(getCheckpointNanos()).isGreaterThan(stalledNanos);
+    }
+
+    private long getCheckpointNanos() {
+        DataflowEntry dataflow =
+                CatalogLookup.getDataflow(getCatalog(), getProgress("totals").entry());
+        return cluster.findLeader()
+                .orElseThrow()
+                .getStatus()
+                .findCheckpoint(dataflow)
+                .timeNanos();
+    }
+}
