@@ -25,9 +25,13 @@ public final class ByteWriter {
         ByteReader.LONGS.set(target, index, value);
     }
 
+    public static long encodeZigzag(long value) {
+        return (value << 1) ^ (value >> 63);
+    }
+
     /** Stores a varint at {@code index} and returns the index after it. */
     public static int putVarint(byte[] target, int index, long value) {
-        long remaining = (value << 1) ^ (value >> 63);
+        long remaining = encodeZigzag(value);
         int next = index;
         while ((remaining & ~0x7FL) != 0) {
             target[next++] = (byte) (remaining | 0x80);
@@ -42,7 +46,7 @@ public final class ByteWriter {
      * stores at least 8 bytes.
      */
     public static int putPaddedVarint(byte[] target, int index, long value) {
-        long bits = (value << 1) ^ (value >> 63);
+        long bits = encodeZigzag(value);
         if (bits >>> 56 != 0) {
             return putVarint(target, index, value);
         }

@@ -30,10 +30,8 @@ final class StateFiles {
     static void writeSection(ByteWriter section, List<StatefulNode> nodes, int chainLength) {
         section.writeVarint(VERSION);
         section.writeVarint(nodes.size());
-        // A node's phase is its rank by size, which keeps the largest snapshots apart.
-        List<StatefulNode> ranked = nodes.stream()
-                .sorted(Comparator.comparingLong(StatefulNode::getRetainedBytes).reversed())
-                .toList();
+        // A node's phase is its rank by size, which keeps the largest snapshots apart. Only its first snapshot uses it.
+        List<StatefulNode> ranked = nodes.stream().allMatch(StatefulNode::hasSnapshot) ? nodes : sortBySize(nodes);
         for (int rank = 0; rank < ranked.size(); rank++) {
             StatefulNode node = ranked.get(rank);
             StatefulOperator operator = node.getOperator();
@@ -86,5 +84,14 @@ final class StateFiles {
                     "state file has version %d, but this release reads version %d; run the release that wrote it"
                             .formatted(version, VERSION));
         }
+    }
+
+    /** Returns the largest node first. Measuring a node visits all its panes, so each is measured once. */
+    private static List<StatefulNode> sortBySize(List<StatefulNode> nodes) {
+        return nodes.stream()
+                .map(node -> Map.entry(node, node.getRetainedBytes()))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

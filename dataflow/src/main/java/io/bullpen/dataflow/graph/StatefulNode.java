@@ -62,6 +62,10 @@ final class StatefulNode {
         return operator;
     }
 
+    boolean hasSnapshot() {
+        return hasSnapshot;
+    }
+
     long getRetainedBytes() {
         return operator.getRetainedBytes();
     }

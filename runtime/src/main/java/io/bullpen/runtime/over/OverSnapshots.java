@@ -79,15 +79,19 @@ final class OverSnapshots {
 
     /** Returns all keys if {@code complete}, and otherwise those with rows that have not been written. */
     KeyChanges listChanges(boolean complete) {
-        writtenRowCounts = LongArrays.grow(writtenRowCounts, runs.keys.size());
-        long[] baseline = complete ? new long[runs.keys.size()] : writtenRowCounts;
-        int[] keyIds = IntStream.range(0, runs.keys.size())
-                .filter(keyId -> runs.getKeyRowCount(keyId) > baseline[keyId])
-                .toArray();
-        long[] appendedCounts = Arrays.stream(keyIds)
-                .mapToLong(keyId -> runs.getKeyRowCount(keyId) - baseline[keyId])
-                .toArray();
-        return new KeyChanges(keyIds, appendedCounts, complete);
+        int keyCount = runs.keys.size();
+        writtenRowCounts = LongArrays.grow(writtenRowCounts, keyCount);
+        int[] keyIds = new int[keyCount];
+        long[] appendedCounts = new long[keyCount];
+        int changedCount = 0;
+        for (int keyId = 0; keyId < keyCount; keyId++) {
+            long appendedCount = runs.getKeyRowCount(keyId) - (complete ? 0 : writtenRowCounts[keyId]);
+            keyIds[changedCount] = keyId;
+            appendedCounts[changedCount] = appendedCount;
+            changedCount += (int) (-appendedCount >>> 63);
+        }
+        return new KeyChanges(
+                Arrays.copyOf(keyIds, changedCount), Arrays.copyOf(appendedCounts, changedCount), complete);
     }
 
     long getRetainedBytes() {

@@ -11,6 +11,9 @@ import java.util.function.Supplier;
 final class PrefixLane {
     private static final int INACTIVE = -1;
 
+    /** The wide entries in a cache line. */
+    private static final int PREFETCH_STRIDE = 8;
+
     private final KeyRuns runs;
     private final KeyRecords records;
     private final Supplier<Buffers> buffers;
@@ -118,6 +121,7 @@ final class PrefixLane {
 
     /** Loads {@code count} words. {@code addressPairs} has the entry before and the entry after each of them. */
     void loadWords(int[] addressPairs, int count, long[] target) {
+        prefetchWords(addressPairs, count);
         for (int i = 0; i < count; i++) {
             target[i] = loadWord(addressPairs[2 * i], addressPairs[2 * i + 1]);
         }
@@ -168,6 +172,15 @@ final class PrefixLane {
         long bits = 0;
         for (int run = 0; run < runs.runCount; run++) {
             bits |= getEntry(addresses[runs.runStarts[run]]);
+        }
+        prefetchedBits = bits;
+    }
+
+    /** Consecutive words mostly share a cache line, so a loop over all of them would overlap few misses. */
+    private void prefetchWords(int[] addressPairs, int count) {
+        long bits = 0;
+        for (int i = 0; i < count; i += PREFETCH_STRIDE) {
+            bits |= getEntry(addressPairs[2 * i]);
         }
         prefetchedBits = bits;
     }

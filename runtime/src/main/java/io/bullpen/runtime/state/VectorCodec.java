@@ -14,7 +14,7 @@ import io.bullpen.data.Vector;
  * | flags: byte | a mark per row: byte, if MARKED | a value per present row | their high words: varint, if WIDE |
  * string:          | length: varint | bytes |
  * DOUBLE, or WIDE: | word: int64 |
- * other:           | word minus the previous word: varint |
+ * other:           | all words, as by DifferenceCodec |
  * </pre>
  */
 public final class VectorCodec {
@@ -34,7 +34,7 @@ public final class VectorCodec {
         } else if (kind == TypeKind.DOUBLE || source.isWide()) {
             writeWords(target, source.getWords(), presentRows, presentCount);
         } else {
-            writeDifferences(target, source.getWords(), presentRows, presentCount);
+            DifferenceCodec.writeWords(target, source.getWords(), presentRows, presentCount);
         }
         for (int i = 0; source.isWide() && i < presentCount; i++) {
             target.writeVarint(source.getHighWord(presentRows[i]));
@@ -45,43 +45,41 @@ public final class VectorCodec {
     public static void readRows(ByteReader source, Vector target, int rowCount) {
         int flags = source.readByte();
         target.reset(rowCount);
-        TypeKind kind = target.getType().kind();
-        if (flags == 0 && kind != TypeKind.VARCHAR && kind != TypeKind.DOUBLE) {
-            readDifferences(source, target.getWords(), rowCount);
-            return;
-        }
+        int presentCount = rowCount;
         for (int row = 0; (flags & MARKED) != 0 && row < rowCount; row++) {
             target.setMark(row, source.readByte());
+            presentCount -= Integer.signum(target.getMark(row));
         }
-        long word = 0;
-        for (int row = 0; row < rowCount; row++) {
+        readWords(source, target, flags, presentCount);
+        long[] words = target.getWords();
+        // Moves the words of the present rows from the start of the array to their rows.
+        for (int row = rowCount - 1; row >= presentCount; row--) {
             if (target.getMark(row) == Vector.PRESENT) {
-                word = readWord(source, target, flags, word);
-                target.getWords()[row] = word;
+                words[row] = words[--presentCount];
             }
         }
         for (int row = 0; (flags & WIDE) != 0 && row < rowCount; row++) {
             if (target.getMark(row) == Vector.PRESENT) {
-                target.setWide(row, source.readVarint(), target.getWords()[row]);
+                target.setWide(row, source.readVarint(), words[row]);
             }
         }
     }
 
-    private static void readDifferences(ByteReader source, long[] words, int rowCount) {
-        long word = 0;
-        for (int row = 0; row < rowCount; row++) {
-            word += source.readVarint();
-            words[row] = word;
-        }
-    }
-
-    private static long readWord(ByteReader source, Vector target, int flags, long previousWord) {
+    private static void readWords(ByteReader source, Vector target, int flags, int count) {
         TypeKind kind = target.getType().kind();
+        long[] words = target.getWords();
         if (kind == TypeKind.VARCHAR) {
-            ByteSlice bytes = source.readSlice();
-            return target.getDictionary().intern(bytes.array(), bytes.offset(), bytes.length());
+            for (int i = 0; i < count; i++) {
+                ByteSlice bytes = source.readSlice();
+                words[i] = target.getDictionary().intern(bytes.array(), bytes.offset(), bytes.length());
+            }
+        } else if (kind == TypeKind.DOUBLE || (flags & WIDE) != 0) {
+            for (int i = 0; i < count; i++) {
+                words[i] = source.readLong();
+            }
+        } else {
+            DifferenceCodec.readWords(source, words, count);
         }
-        return kind == TypeKind.DOUBLE || (flags & WIDE) != 0 ? source.readLong() : previousWord + source.readVarint();
     }
 
     /** Writes a mark per element of {@code presentRows}, copies the present rows there, and returns their number. */
@@ -120,17 +118,5 @@ public final class VectorCodec {
         for (int i = 0; i < rowCount; i++) {
             target.writeLong(words[rows[i]]);
         }
-    }
-
-    private static void writeDifferences(ByteWriter target, long[] words, int[] rows, int rowCount) {
-        byte[] bytes = target.reserve(Math.multiplyExact(rowCount, ByteWriter.MAX_VARINT_BYTES));
-        int index = target.getLength();
-        long previous = 0;
-        for (int i = 0; i < rowCount; i++) {
-            long word = words[rows[i]];
-            index = ByteWriter.putPaddedVarint(bytes, index, word - previous);
-            previous = word;
-        }
-        target.setLength(index);
     }
 }

@@ -1,43 +1,25 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.data.Position;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 
 /** Runs {@link PhysicalOperator.PaneAggregate}. The rows of a step may arrive in any order. */
-public final class PaneAggregateOperator implements Operator {
-    private final PaneTable table;
+public final class PaneAggregateOperator extends PaneOperator {
+
     private final AggregateTable.Input input;
-    private final GroupOutput output;
 
     public PaneAggregateOperator(
             PhysicalOperator.PaneAggregate plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-        table = new PaneTable(new PaneGrid(plan.paneNanos(), 0), plan.keys(), keys, aggregates, binder);
+        PaneGrid grid = new PaneGrid(plan.paneNanos(), 0);
+        super(new PaneTable(grid, plan.keys(), keys, aggregates, binder), plan.keys(), downstream);
         input = plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder);
-        output = new GroupOutput(plan.keys(), table, downstream);
+
         aggregates.getPartialVectors().forEach(output::exposeVector);
-    }
-
-    @Override
-    public ColumnReader bindOutput(ColumnReference column) {
-        return output.bindColumn(column);
-    }
-
-    @Override
-    public void beginStep(Step step) {
-        table.beginStep(step);
-    }
-
-    @Override
-    public long getIdleEndNanos() {
-        return table.getOpenPaneEndNanos();
     }
 
     @Override
@@ -46,8 +28,7 @@ public final class PaneAggregateOperator implements Operator {
     }
 
     @Override
-    public void finishStep(Step step) {
-        table.finishStep();
+    void emitCompletedGroups(Step step) {
         PaneGrid grid = table.getGrid();
         long endNanos = step.end().timeNanos();
         while (!table.isEmpty() && table.getOldestPane().getIndex() < grid.getPaneIndex(endNanos)) {
@@ -58,11 +39,6 @@ public final class PaneAggregateOperator implements Operator {
             emitOldestPane(step.end().equals(Position.atTime(endNanos)) ? endNanos - 1 : endNanos);
         }
         table.compactKeys();
-    }
-
-    @Override
-    public long getRetainedBytes() {
-        return table.getRetainedBytes();
     }
 
     private void emitOldestPane(long timeNanos) {

@@ -4,10 +4,8 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
@@ -16,13 +14,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Runs {@link PhysicalOperator.WindowMerge}. A result has the last nanosecond of its window as its time. */
-public final class WindowMergeOperator implements StatefulOperator {
+public final class WindowMergeOperator extends PaneOperator implements StatefulOperator {
     private final PaneGrid grid;
-    private final PaneTable table;
+
     private final AggregateTable.Input input;
     private final WindowSnapshots snapshots;
     private final WindowAssembler assembler;
-    private final GroupOutput output;
 
     /** Every window that ends at or before the start of this pane has been emitted. */
     private long emittedIndex = Long.MIN_VALUE;
@@ -32,16 +29,20 @@ public final class WindowMergeOperator implements StatefulOperator {
 
     public WindowMergeOperator(
             PhysicalOperator.WindowMerge plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
-        grid = PaneGrid.of(plan.window());
+
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-        table = new PaneTable(grid, plan.keys(), keys, aggregates, binder);
+        super(
+                new PaneTable(PaneGrid.of(plan.window()), plan.keys(), keys, aggregates, binder),
+                plan.keys(),
+                downstream);
+        grid = table.getGrid();
         input = aggregates.bindPartials(binder);
         snapshots = new WindowSnapshots(table);
         assembler = switch (plan.window().kind()) {
             case TUMBLE, CUMULATE -> new CumulativeAssembler(plan.window(), table, snapshots);
             case HOP -> new SlidingAssembler(plan.window(), table);
         };
-        output = new GroupOutput(plan.keys(), table, downstream);
+
         output.defineColumn(
                 plan.windowStart(), (batch, target) -> fillBoundary(target, batch.size(), windowStartIndex));
         output.defineColumn(plan.windowEnd(), (batch, target) -> fillBoundary(target, batch.size(), windowEndIndex));
@@ -54,21 +55,6 @@ public final class WindowMergeOperator implements StatefulOperator {
     }
 
     @Override
-    public ColumnReader bindOutput(ColumnReference column) {
-        return output.bindColumn(column);
-    }
-
-    @Override
-    public void beginStep(Step step) {
-        table.beginStep(step);
-    }
-
-    @Override
-    public long getIdleEndNanos() {
-        return table.getOpenPaneEndNanos();
-    }
-
-    @Override
     public void acceptBatch(int rowCount) {
         table.addBatch(rowCount, (groups, _) -> {
             input.addBatch(groups, rowCount);
@@ -77,8 +63,7 @@ public final class WindowMergeOperator implements StatefulOperator {
     }
 
     @Override
-    public void finishStep(Step step) {
-        table.finishStep();
+    void emitCompletedGroups(Step step) {
         long limitIndex = grid.getPaneIndex(step.end().timeNanos());
         if (limitIndex > emittedIndex) {
             assembler.emitWindows(emittedIndex, limitIndex, this::emitGroups);
@@ -102,11 +87,6 @@ public final class WindowMergeOperator implements StatefulOperator {
     @Override
     public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
         emittedIndex = Math.max(emittedIndex, snapshots.restoreParts(snapshotAndDeltas, filter));
-    }
-
-    @Override
-    public long getRetainedBytes() {
-        return table.getRetainedBytes();
     }
 
     private void emitGroups(GroupBatch batch, long startIndex, long endIndex) {

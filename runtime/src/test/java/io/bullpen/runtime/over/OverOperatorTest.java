@@ -188,7 +188,7 @@ class OverOperatorTest {
                 OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 5_000), 0));
         Map<String, Object> row = Map.of(INTEGER.name(), 1L << 40);
         harness.feedRows(Collections.nCopies(8_000, row));
-        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(5_000, 5_300);
+        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(5_000 / Byte.SIZE, 900);
         harness.feedRows(Collections.nCopies(10, row));
         assertThat(writeState(harness.getOperator()::writeDelta).length()).isLessThan(300);
     }

@@ -200,7 +200,7 @@ class WindowOperatorsTest {
                 .mapToObj(key -> createRow(0, QUANTITY, key))
                 .toList());
         finishAt(harness, 1);
-        assertThat(writePart(harness, false).length()).isGreaterThan(10_000);
+        assertThat(writePart(harness, false).length()).isGreaterThan(5_000);
         harness.feedRows(List.of(createRow(1, QUANTITY, 5L)));
         finishAt(harness, 2);
         assertThat(writePart(harness, true).length()).isLessThan(50);
