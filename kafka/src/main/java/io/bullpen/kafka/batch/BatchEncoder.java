@@ -1,6 +1,5 @@
 package io.bullpen.kafka.batch;
 
-import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
@@ -12,45 +11,35 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Turns {@link EncodedRecords} into record batches. One thread uses it at a time. A record is:
- *
- * <pre>
- * | length: varint | attributes: 0 | timestamp delta: 0 | offset delta: varint | key and value | header count: varint |
- * </pre>
- */
+/** Turns {@link io.bullpen.data.EncodedRecords} into record batches. One thread uses it at a time. */
 public final class BatchEncoder {
     /** Two uncompressed batches fit in a page. Only a batch of one record can be larger. */
-    private static final int MAX_BATCH_BYTES = 500 << 10;
+    private static final int MAX_UNCOMPRESSED_PAYLOAD_BYTES = 500 << 10;
 
     /** Bounds the memory that a reader needs for a batch of very repetitive records. */
     private static final int MAX_COMPRESSION_RATIO = 3;
 
-    /** The attributes, the timestamp delta and the header count. */
-    private static final int FIXED_FIELD_BYTES = 3;
-
-    private static final int MAX_RECORD_OVERHEAD_BYTES = FIXED_FIELD_BYTES + 2 * ByteWriter.MAX_VARINT_BYTES;
-
     private final PagePool pool;
     private final CompressionType compression;
-    private final int maxCompressedBytes;
-    private final @Nullable Lz4FrameEncoder compressor;
-    private final ByteWriter records = new ByteWriter();
+    private final BatchPayload payload;
+    private final int maxPayloadBytes;
+    private final int maxFramedBytes;
+    private final RecordBlock block = new RecordBlock();
     private int recordCount;
-    private int partCount;
-    private int maxPartBytes = MAX_BATCH_BYTES;
+    private int framedBytes;
 
     /**
      * {@code compression} is {@code NONE} or {@code LZ4}. A partition takes one batch per round of replication, so a
-     * compressed batch is filled up to {@code maxCompressedBytes}, in parts of {@link #MAX_BATCH_BYTES}.
+     * compressed batch is filled up to {@code maxCompressedBytes}.
      */
     public BatchEncoder(PagePool pool, CompressionType compression, int maxCompressedBytes) {
-        this.maxCompressedBytes = maxCompressedBytes;
         this.pool = pool;
         this.compression = compression;
-        compressor = compression == CompressionType.LZ4 ? new Lz4FrameEncoder() : null;
+        boolean compressed = compression == CompressionType.LZ4;
+        payload = compressed ? new Lz4Payload() : new BatchPayload.Uncompressed();
+        maxPayloadBytes = compressed ? maxCompressedBytes : MAX_UNCOMPRESSED_PAYLOAD_BYTES;
+        maxFramedBytes = Math.min(MAX_COMPRESSION_RATIO * maxPayloadBytes, RecordBlock.MAX_BATCH_BYTES);
     }
 
     /** Copies {@code chunks} into as few batches as the size limit allows. */
@@ -79,7 +68,7 @@ public final class BatchEncoder {
         record.writeSlice(headerValue);
         BatchSet batches = new BatchSet(pool);
         for (LogPartition partition : partitions) {
-            records.writeSlice(record.toSlice());
+            payload.getFramedRecords().writeSlice(record.toSlice());
             recordCount = 1;
             finishBatch(partition, batches);
         }
@@ -89,12 +78,18 @@ public final class BatchEncoder {
     private void encodePartition(LogPartition partition, List<ByteSlice> slices, BatchSet batches) {
         for (ByteSlice slice : slices) {
             int end = slice.offset() + slice.length();
-            int index = copyRecords(slice.array(), slice.offset(), end);
+            int index = slice.offset();
             while (index < end) {
-                if (!tryCompressPart()) {
+                int freeBytes = Math.min(maxPayloadBytes - payload.getLength(), maxFramedBytes - framedBytes);
+                block.selectRecords(slice.array(), index, end, recordCount, freeBytes);
+                if (block.getMaxFramedBytes() > freeBytes && recordCount > 0) {
                     finishBatch(partition, batches);
+                } else {
+                    payload.appendBlock(block, partition.topic());
+                    recordCount += block.recordCount;
+                    framedBytes += block.getMaxFramedBytes();
+                    index = block.getEnd();
                 }
-                index = copyRecords(slice.array(), index, end);
             }
         }
         if (recordCount > 0) {
@@ -102,59 +97,12 @@ public final class BatchEncoder {
         }
     }
 
-    /** Compresses the buffered records, or returns false if the open batch can take no further part. */
-    private boolean tryCompressPart() {
-        if (compressor == null || ++partCount >= MAX_COMPRESSION_RATIO * maxCompressedBytes / MAX_BATCH_BYTES) {
-            return false;
-        }
-        maxPartBytes = Math.min(MAX_BATCH_BYTES, maxCompressedBytes - compressor.appendContent(records.toSlice()));
-        records.setLength(0);
-        return true;
-    }
-
-    /** Adds records to the open batch until it is full, and returns the index of the first one that remains. */
-    private int copyRecords(byte[] source, int start, int end) {
-        byte[] target = records.getArray();
-        int length = records.getLength();
-        int offsetDelta = recordCount;
-        int index = start;
-        while (index < end) {
-            int bodyLength = ByteReader.getInt(source, index);
-            int maxLength = length + bodyLength + MAX_RECORD_OVERHEAD_BYTES;
-            if (maxLength > maxPartBytes && offsetDelta > 0) {
-                break;
-            }
-            if (maxLength > target.length) {
-                target = records.reserve(maxLength - records.getLength());
-            }
-            length = ByteWriter.putVarint(
-                    target, length, (long) FIXED_FIELD_BYTES + getVarintSize(offsetDelta) + bodyLength);
-            target[length] = 0;
-            target[length + 1] = 0;
-            length = ByteWriter.putVarint(target, length + 2, offsetDelta++);
-            System.arraycopy(source, index + Integer.BYTES, target, length, bodyLength);
-            length += bodyLength;
-            target[length++] = 0;
-            index += Integer.BYTES + bodyLength;
-        }
-        records.setLength(length);
-        recordCount = offsetDelta;
-        return index;
-    }
-
-    /** A batch holds fewer than 2^20 records, so an offset delta takes at most three bytes. */
-    private static int getVarintSize(int offsetDelta) {
-        return offsetDelta < (1 << 6) ? 1 : offsetDelta < (1 << 13) ? 2 : 3;
-    }
-
     private void finishBatch(LogPartition partition, BatchSet batches) {
-        ByteSlice payload = compressor == null ? records.toSlice() : compressor.finishFrame(records.toSlice());
-        ByteBuffer buffer = batches.allocateBuffer(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + payload.length());
-        buffer.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, payload.array(), payload.offset(), payload.length());
+        ByteSlice bytes = payload.finishPayload();
+        ByteBuffer buffer = batches.allocateBuffer(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + bytes.length());
+        buffer.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, bytes.array(), bytes.offset(), bytes.length());
         batches.addBatch(partition, new OutgoingBatch(buffer, recordCount, compression, System.currentTimeMillis()));
-        records.setLength(0);
         recordCount = 0;
-        partCount = 0;
-        maxPartBytes = MAX_BATCH_BYTES;
+        framedBytes = 0;
     }
 }

@@ -5,17 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
+import io.bullpen.data.Hashing;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchEncoderTest {
@@ -27,29 +35,84 @@ class BatchEncoderTest {
     @ValueSource(ints = {VALUE_BYTES / 2, VALUE_BYTES})
     void fillsCompressedBatchesToNearlyTheDefaultLimit(int randomByteCount) {
         Random random = new Random(1);
-        List<ByteBuffer> expected = new ArrayList<>();
-        ByteWriter records = new ByteWriter();
-        for (int index = 0; index < 80_000; index++) {
+        List<ByteBuffer> values = createValues(80_000, _ -> {
             byte[] prefix = new byte[randomByteCount];
             random.nextBytes(prefix);
-            byte[] value = Arrays.copyOf(prefix, VALUE_BYTES);
-            EncodedRecords.appendRecord(records, null, ByteSlice.of(value));
-            expected.add(ByteBuffer.wrap(value));
-        }
+            return ByteBuffer.allocate(VALUE_BYTES).put(prefix);
+        });
 
+        assertThat(encodeAndVerify(values, values.size()).getFirst()).isGreaterThan(900 << 10);
+    }
+
+    /** With a {@code runLength} of 1, a key repeats only at a distance, where the library alone finds it. */
+    @ParameterizedTest
+    @CsvSource({"1, 5000", "50, 5000", "50, 150", "50, 3"})
+    void compressesNearlyAsWellAsTheStockClient(int runLength, int recordsPerChunk) {
+        Random random = new Random(1);
+        List<ByteBuffer> values = createValues(20_000, index -> {
+            long key = Hashing.mixWord(1 + index / runLength % 20);
+            return ByteBuffer.allocate(28)
+                    .putLong(key)
+                    .putLong(~key)
+                    .putInt(random.nextInt())
+                    .putLong(index);
+        });
+        SimpleRecord[] records = values.stream()
+                .map(value -> new SimpleRecord(0, Utils.toArray(value)))
+                .toArray(SimpleRecord[]::new);
+        int stockBytes =
+                MemoryRecords.withRecords(Compression.lz4().build(), records).sizeInBytes();
+
+        List<Integer> batchSizes = encodeAndVerify(values, recordsPerChunk);
+
+        assertThat(batchSizes).hasSize(1);
+        assertThat(batchSizes.getFirst()).isLessThan(stockBytes + stockBytes / 7);
+    }
+
+    @Test
+    void keepsTheOrderOfShortAndLongRecords() {
+        Random random = new Random(1);
+        List<ByteBuffer> values = createValues(
+                200_000,
+                index -> ByteBuffer.allocate(random.nextInt(3000) == 0 ? random.nextInt(60, 200_000) : 20)
+                        .putInt(index));
+
+        assertThat(encodeAndVerify(values, 1000)).hasSizeGreaterThan(2);
+    }
+
+    private static List<ByteBuffer> createValues(int count, IntFunction<ByteBuffer> factory) {
+        return IntStream.range(0, count)
+                .mapToObj(factory)
+                .map(ByteBuffer::clear)
+                .toList();
+    }
+
+    /** Checks that Kafka's decoder returns {@code values}, and returns the size of each batch. */
+    private static List<Integer> encodeAndVerify(List<ByteBuffer> values, int recordsPerChunk) {
+        List<RecordChunk> chunks = values.stream()
+                .gather(Gatherers.windowFixed(recordsPerChunk))
+                .map(BatchEncoderTest::createChunk)
+                .toList();
         List<ByteBuffer> decoded = new ArrayList<>();
-        try (BatchSet encoded = new BatchEncoder(new PagePool(), CompressionType.LZ4, 1000 << 10)
-                .encodeChunks(List.of(new RecordChunk(PARTITION, records.toSlice())))) {
-            Deque<OutgoingBatch> batches =
-                    Objects.requireNonNull(encoded.getBatches().get(PARTITION));
-            assertThat(batches.getFirst().buffer().limit()).isGreaterThan(900 << 10);
-            for (OutgoingBatch batch : batches) {
-                assertThat(batch.buffer().limit()).isLessThan(DEFAULT_MAX_MESSAGE_BYTES);
+        List<Integer> batchSizes = new ArrayList<>();
+        try (BatchSet encoded =
+                new BatchEncoder(new PagePool(), CompressionType.LZ4, 1000 << 10).encodeChunks(chunks)) {
+            for (OutgoingBatch batch :
+                    Objects.requireNonNull(encoded.getBatches().get(PARTITION))) {
+                batchSizes.add(batch.buffer().limit());
                 batch.sealRecords(new ProducerIdentity(null, 1, (short) 0), 0)
                         .records()
                         .forEach(record -> decoded.add(record.value()));
             }
         }
-        assertThat(decoded).isEqualTo(expected);
+        assertThat(decoded).isEqualTo(values);
+        assertThat(batchSizes).allMatch(size -> size < DEFAULT_MAX_MESSAGE_BYTES);
+        return batchSizes;
+    }
+
+    private static RecordChunk createChunk(List<ByteBuffer> values) {
+        ByteWriter records = new ByteWriter();
+        values.forEach(value -> EncodedRecords.appendRecord(records, null, ByteSlice.of(Utils.toArray(value))));
+        return new RecordChunk(PARTITION, records.toSlice());
     }
 }
