@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link LogicalNode.WindowAggregate} by adding each row to every window that contains it. */
@@ -20,11 +21,14 @@ final class GroupAggregation implements RowOperator {
     private final List<AggregateCall> calls;
     private final KeyedInput input;
     private final long queryStartNanos;
+    private final Parallelism parallelism;
     private final NavigableMap<Long, OpenWindow> windowsByEnd = new TreeMap<>();
 
     private record OpenWindow(long startNanos, long endNanos, Map<List<@Nullable Object>, RunningAggregate[]> groups) {}
 
-    GroupAggregation(LogicalNode.WindowAggregate node, Interpreter interpreter, long queryStartNanos) {
+    GroupAggregation(
+            LogicalNode.WindowAggregate node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
+        this.parallelism = parallelism;
         this.queryStartNanos = queryStartNanos;
         window = node.window();
         calls = node.calls();
@@ -40,7 +44,14 @@ final class GroupAggregation implements RowOperator {
 
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
-        input.evaluateRows(rows, output).forEach(this::assignWindows);
+        // The rows of one slide belong to the same windows, which are independent of each other.
+        input.evaluateRows(rows, output).stream()
+                .collect(Collectors.groupingBy(
+                        entry -> alignDown(entry.row().timeNanos(), window.slideNanos()),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .forEach((slideStartNanos, entries) ->
+                        parallelism.forEach(openWindows(slideStartNanos), open -> addEntries(open, entries)));
         while (!windowsByEnd.isEmpty() && windowsByEnd.firstKey() <= watermarkNanos) {
             OpenWindow finished = windowsByEnd.pollFirstEntry().getValue();
             finished.groups().entrySet().stream()
@@ -49,38 +60,40 @@ final class GroupAggregation implements RowOperator {
         }
     }
 
-    private void assignWindows(KeyedInput.Entry entry) {
-        long time = entry.row().timeNanos();
+    /** Returns the windows that contain {@code time}, and opens those that are new. */
+    private List<OpenWindow> openWindows(long time) {
         long size = window.sizeNanos();
         long slide = window.slideNanos();
+        List<OpenWindow> windows = new ArrayList<>();
         if (window.kind() == Window.Kind.CUMULATE) {
             long start = alignDown(time, size);
             for (long end = start + size; end > time; end -= slide) {
-                addToWindow(entry, start, end);
+                windows.add(new OpenWindow(start, end, new HashMap<>()));
             }
         } else {
             for (long start = alignDown(time, slide); start + size > time; start -= slide) {
-                addToWindow(entry, start, start + size);
+                windows.add(new OpenWindow(start, start + size, new HashMap<>()));
             }
         }
+        return windows.stream()
+                .filter(empty -> empty.startNanos() >= queryStartNanos)
+                .map(empty -> windowsByEnd.computeIfAbsent(empty.endNanos(), _ -> empty))
+                .toList();
     }
 
     private long alignDown(long timeNanos, long periodNanos) {
         return timeNanos - Math.floorMod(timeNanos - window.offsetNanos(), periodNanos);
     }
 
-    private void addToWindow(KeyedInput.Entry entry, long startNanos, long endNanos) {
-        if (startNanos < queryStartNanos) {
-            return;
-        }
-        RunningAggregate[] aggregates = windowsByEnd
-                .computeIfAbsent(endNanos, _ -> new OpenWindow(startNanos, endNanos, new HashMap<>()))
-                .groups()
-                .computeIfAbsent(entry.row().key(), _ -> createAggregates());
-        for (int index = 0; index < aggregates.length; index++) {
-            Object argument = entry.arguments()[index];
-            if (argument != null) {
-                aggregates[index].addValue(argument);
+    private void addEntries(OpenWindow open, List<KeyedInput.Entry> entries) {
+        for (KeyedInput.Entry entry : entries) {
+            RunningAggregate[] aggregates =
+                    open.groups().computeIfAbsent(entry.row().key(), _ -> createAggregates());
+            for (int index = 0; index < aggregates.length; index++) {
+                Object argument = entry.arguments()[index];
+                if (argument != null) {
+                    aggregates[index].addValue(argument);
+                }
             }
         }
     }

@@ -68,7 +68,7 @@ public final class InputSelection implements SourceSelector {
 
     /** Returns the selector of the rows that {@code queries} need. */
     public static SourceSelector createSelector(List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
-        RowOperators factory = new RowOperators(references);
+        RowOperators factory = new RowOperators(references, Parallelism.CALLING_THREAD);
         List<SampledQuery> sampled = new ArrayList<>();
         for (ReferenceQuery query : queries) {
             List<KeyedNode> keyedNodes = KeyedNode.listNodes(query.plan());
@@ -88,7 +88,7 @@ public final class InputSelection implements SourceSelector {
      */
     public static Function<LogicalPlan, Map<List<@Nullable Object>, Integer>> createKeyCounter(
             List<EventRow> rows, Map<String, ReferenceEntry> references) {
-        RowOperators factory = new RowOperators(references);
+        RowOperators factory = new RowOperators(references, Parallelism.CALLING_THREAD);
         return plan -> {
             List<KeyedNode> keyedNodes = KeyedNode.listNodes(plan);
             Map<List<@Nullable Object>, Integer> rowCounts = new HashMap<>();

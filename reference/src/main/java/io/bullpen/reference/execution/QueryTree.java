@@ -31,7 +31,7 @@ public final class QueryTree {
     public QueryTree(List<ReferenceQuery> queries, Map<String, ReferenceEntry> references, Parallelism parallelism) {
         this.queries = queries;
         this.parallelism = parallelism;
-        RowOperators operators = new RowOperators(references);
+        RowOperators operators = new RowOperators(references, parallelism);
         for (int index = 0; index < queries.size(); index++) {
             addQuery(index, operators);
         }

@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** Creates the operators of logical nodes. Those that it defines itself have no state. */
 final class RowOperators {
     private final Map<String, ReferenceEntry> references;
+    private final Parallelism parallelism;
     private final Map<String, ReferenceHistory> histories = new HashMap<>();
 
-    RowOperators(Map<String, ReferenceEntry> references) {
+    RowOperators(Map<String, ReferenceEntry> references, Parallelism parallelism) {
         this.references = references;
+        this.parallelism = parallelism;
     }
 
     RowOperator createOperator(LogicalNode node, long startNanos) {
@@ -37,7 +39,7 @@ final class RowOperators {
             case LogicalNode.LookupJoin join -> createJoin(join);
             case LogicalNode.Over over -> new FrameAggregation(over, createInterpreter(over.input()));
             case LogicalNode.WindowAggregate aggregate ->
-                new GroupAggregation(aggregate, createInterpreter(aggregate.input()), startNanos);
+                new GroupAggregation(aggregate, createInterpreter(aggregate.input()), startNanos, parallelism);
             case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));
         };
     }

@@ -80,11 +80,11 @@ final class PartitionBuffer {
             }
         }
         flushChunk(chunk);
+        rows.sort(EventRow.EVENT_ORDER);
     }
 
     /** Removes and returns the rows below {@code watermarkNanos}, in event order. */
     List<EventRow> takeRows(long watermarkNanos) {
-        rows.sort(EventRow.EVENT_ORDER);
         List<EventRow> finalRows =
                 rows.stream().takeWhile(row -> row.timeNanos() < watermarkNanos).toList();
         rows.subList(0, finalRows.size()).clear();
