@@ -32,11 +32,12 @@ public record BenchmarkSettings(
         Map<Duration, String> statementsByTime,
         boolean comparesStrategies) {
     private static final Duration MAX_UNTRUNCATED_DURATION = Duration.ofMinutes(3);
+    private static final long MAX_UNTRUNCATED_EVENT_COUNT = 250_000_000;
     private static final long REFERENCE_QUERY_EVENTS_PER_CORE = 200_000_000;
     private static final int MIN_SAMPLED_QUERY_COUNT = 6;
 
     /** The reference computes a query on one thread, so further cores do not help with a long feed. */
-    private static final long MAX_EVENT_COUNT_FOR_ALL_KEYS = 20_000_000;
+    private static final long MAX_EVENT_COUNT_FOR_ALL_KEYS = 5_000_000;
 
     private static final double LONG_FEED_KEY_FRACTION = 0.002;
 
@@ -65,15 +66,20 @@ public record BenchmarkSettings(
 
     /** Returns true if the run draws its queries at the start, and keeps the results of those alone. */
     boolean truncatesResults() {
-        return feed.schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0;
+        return feed.schedule().paced()
+                && (feed.schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0
+                        || countEvents() > MAX_UNTRUNCATED_EVENT_COUNT);
     }
 
+    /**
+     * Most queries have few rows per sampled key, so a sample gets as many queries as the reference can compute at once.
+     * A run that truncates results has to store those of the sample, and keeps to the minimum.
+     */
     int chooseQueryCount() {
-        long affordableCount = countEvents() > MAX_EVENT_COUNT_FOR_ALL_KEYS
-                ? 0
-                : REFERENCE_QUERY_EVENTS_PER_CORE
-                        * Runtime.getRuntime().availableProcessors()
-                        / Math.max(1, countEvents());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        long affordableCount = countEvents() <= MAX_EVENT_COUNT_FOR_ALL_KEYS
+                ? REFERENCE_QUERY_EVENTS_PER_CORE * coreCount / Math.max(1, countEvents())
+                : truncatesResults() ? 0 : coreCount / 2;
         return Objects.requireNonNullElse(
                 sampledQueryCount, Math.clamp(affordableCount, MIN_SAMPLED_QUERY_COUNT, Integer.MAX_VALUE));
     }

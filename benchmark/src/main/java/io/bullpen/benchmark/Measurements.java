@@ -65,9 +65,9 @@ record Measurements(
         section.addDecimal(
                 "output_rows_per_event",
                 interval.computeIncrease(sample -> (double) sample.counters().outputRows()) / eventCount);
-        section.addInteger(
-                "second_half_efficiency",
-                new SampleInterval(samples.get(samples.size() / 2), interval.last()).computeEfficiency());
+        var secondHalf = new SampleInterval(samples.get(samples.size() / 2), interval.last());
+        section.addInteger("second_half_events_per_second", secondHalf.computeRate(Sample::readRecordCount));
+        section.addInteger("second_half_efficiency", secondHalf.computeEfficiency());
         section.addValue("dataflow_generations", generationCount);
     }
 
