@@ -4,7 +4,7 @@
 
 BEGIN {
     add_stage("output_lz4", "Lz4FrameEncoder|LZ4_compress")
-    add_stage("source_lz4", "BatchDecompressor")
+    add_stage("source_lz4", "BatchDecompressor|Lz4BlockInputStream|LZ4_decompress")
     add_stage("kafka", "^io/bullpen/kafka/|^org/apache/kafka/")
     add_stage("decoding", "RowDecoder")
     add_stage("encoding", "RowEncoder|RecordPrefixes|ResultOutput|OutputBuffers|SharedPrefixes")
