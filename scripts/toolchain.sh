@@ -86,17 +86,18 @@ require_system_command() {
 # Prints the JVM options for a command line. A node in the foreground is assumed to have the machine to itself.
 list_java_options() {
     [[ " $* " != *" --help "* ]] || return 0
+    # The thresholds for metaspace and compiled code would otherwise cause full collections during the warm-up.
+    local collector=(-XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch -XX:MaxTenuringThreshold=1
+        -XX:MetaspaceSize=256m -XX:SweeperThreshold=60)
     case ${1:-} in
         worker)
             # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size.
-            echo -XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch \
-                -XX:MetaspaceSize=256m -XX:MaxTenuringThreshold=1 -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
+            echo "${collector[@]}" -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
                 "-XX:ErgoHeapSizeLimit=$(($(getconf _NPROCESSORS_ONLN) + 2))g"
             [[ ! -d /sys/kernel/mm/transparent_hugepage ]] || echo -XX:+UseTransparentHugePages
             ;;
         broker)
-            echo -XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch \
-                -XX:MetaspaceSize=256m -XX:MaxTenuringThreshold=1 -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=3g
+            echo "${collector[@]}" -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=3g
             ;;
         coordinator) echo -XX:+ExitOnOutOfMemoryError ;;
     esac

@@ -107,9 +107,14 @@ final class LatencyRecorder {
                         roundUpToMillis(longestGapNanos),
                         Instant.EPOCH.plusNanos(warmUpEndNanos),
                         List.copyOf(maxMillisBySecond),
-                        latenciesByMinute.values().stream()
+                        latenciesByMinute.headMap(countMeasuredMinutes()).values().stream()
                                 .map(minute -> minute.getValueAtPercentile(99))
                                 .toList()));
+    }
+
+    /** Rounds to the nearest count, because the last records of a feed are sent around its end. */
+    private long countMeasuredMinutes() {
+        return Math.round(maxMillisBySecond.size() / 60.0);
     }
 
     private static long roundUpToMillis(long nanos) {

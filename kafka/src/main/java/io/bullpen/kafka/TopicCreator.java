@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -91,6 +92,10 @@ final class TopicCreator {
             Errors error = Errors.forCode(outcome.errorCode());
             if (error.exception() instanceof RetriableException) {
                 throw error.exception(outcome.errorMessage());
+            }
+            if (error == Errors.INVALID_REPLICATION_FACTOR) {
+                // The missing brokers may be starting.
+                throw new NotEnoughReplicasException(outcome.errorMessage());
             }
             if (error != Errors.NONE && error != Errors.TOPIC_ALREADY_EXISTS) {
                 creation.onFailure(error.exception(outcome.errorMessage()));

@@ -35,7 +35,11 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         }
         if (node.role() != Role.COORDINATOR) {
             // State and requests are large primitive arrays, so even a full collection is short.
-            options.addAll(List.of("-XX:+UseParallelGC", "-XX:MetaspaceSize=256m", "-XX:MaxTenuringThreshold=1"));
+            options.addAll(List.of(
+                    "-XX:+UseParallelGC",
+                    "-XX:MetaspaceSize=256m",
+                    "-XX:SweeperThreshold=60",
+                    "-XX:MaxTenuringThreshold=1"));
         }
         if (node.role() != Role.COORDINATOR && topology.pinWorkers()) {
             // A node with cores of its own gets its memory at the start too, so that no step waits for page faults.
