@@ -182,15 +182,20 @@ public final class Vector {
         for (int i = 0; i < count; i++) {
             targetWords[firstRow + i] = sourceWords[rows[i]];
         }
+        appendMarks(firstRow, source, rows, count);
+        if (source.wide) {
+            for (int i = 0; i < count; i++) {
+                setWide(firstRow + i, source.getHighWord(rows[i]), sourceWords[rows[i]]);
+            }
+        }
+    }
+
+    /** Is {@link #append} for the marks alone. The vector must have room for the rows. */
+    public void appendMarks(int firstRow, Vector source, int[] rows, int count) {
         if (source.marked) {
             byte[] targetMarks = useMarks();
             for (int i = 0; i < count; i++) {
                 targetMarks[firstRow + i] = source.marks[rows[i]];
-            }
-        }
-        if (source.wide) {
-            for (int i = 0; i < count; i++) {
-                setWide(firstRow + i, source.getHighWord(rows[i]), sourceWords[rows[i]]);
             }
         }
     }

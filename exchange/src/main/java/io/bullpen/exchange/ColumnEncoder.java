@@ -4,6 +4,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,9 +71,9 @@ final class ColumnEncoder {
         }
         WordCodec.writeWords(target, column.getWords(), rowCount);
         if (column.isWide()) {
-            for (int row = 0; row < rowCount; row++) {
-                target.writeVarint(column.getHighWord(row));
-            }
+            long[] highWords = new long[rowCount];
+            Arrays.setAll(highWords, column::getHighWord);
+            WordCodec.writeWords(target, highWords, rowCount);
         }
     }
 }

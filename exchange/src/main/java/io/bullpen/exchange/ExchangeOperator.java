@@ -37,7 +37,7 @@ public final class ExchangeOperator implements Operator, StageChannel {
         receiver = new ExchangeReceiver(downstream, taskCount);
         if (plan.order() != null) {
             receiver.setSorter(new RowSorter(
-                    plan.order(), expression -> addColumn(expression).getStepRows()));
+                    plan.order(), expression -> addColumn(expression).bindSortColumn()));
         }
     }
 
@@ -85,9 +85,8 @@ public final class ExchangeOperator implements Operator, StageChannel {
     @Override
     public long getRetainedBytes() {
         return columns.values().stream()
-                        .mapToLong(column -> column.getStepRows().getWords().length)
-                        .sum()
-                * Long.BYTES;
+                .mapToLong(ExchangeReceiver.ReceivedColumn::getRetainedBytes)
+                .sum();
     }
 
     private ExchangeReceiver.ReceivedColumn addColumn(Expression expression) {

@@ -18,47 +18,50 @@ final class ExchangeReceiver {
     private final BatchConsumer downstream;
     private final int taskCount;
     private final List<ColumnDecoder> decoders = new ArrayList<>();
+    private final List<ColumnDecoder> sortedDecoders = new ArrayList<>();
+    private final List<int[]> batchRows = new ArrayList<>();
     private @Nullable RowSorter sorter;
     private int[] arrivalOrder = {};
-    private int[][] batchRows = {};
-    private int receivedRowCount;
+    private int[] scratch = {};
     private int batchIndex;
     private long stepNumber;
 
     /**
      * A column that is copied into batch order when it is first read. One batch has rows in nearly every cache line of
-     * the step, so all remaining batches are copied together.
+     * the step, so all batches are copied together.
      */
     final class ReceivedColumn implements ColumnReader {
-        private final Vector stepRows;
+        private final ColumnDecoder decoder;
         private final List<Vector> batches = new ArrayList<>();
         private long gatheredStepNumber;
 
-        private ReceivedColumn(Vector stepRows) {
-            this.stepRows = stepRows;
+        private ReceivedColumn(ColumnDecoder decoder) {
+            this.decoder = decoder;
         }
 
-        /** Returns the vector that holds each step's rows in arrival order. */
-        Vector getStepRows() {
-            return stepRows;
+        /** Returns the vector that holds each step's rows in arrival order before the sorter runs. */
+        Vector bindSortColumn() {
+            sortedDecoders.add(decoder);
+            return decoder.getRows();
+        }
+
+        long getRetainedBytes() {
+            return (long) decoder.getRows().getWords().length * Long.BYTES;
         }
 
         @Override
         public Vector read() {
+            if (sorter == null && batchRows.size() == 1) {
+                return decoder.decodeRows();
+            }
             if (gatheredStepNumber != stepNumber) {
                 gatheredStepNumber = stepNumber;
-                gatherBatches();
+                while (batches.size() < batchRows.size()) {
+                    batches.add(new Vector(decoder.getRows().getType()));
+                }
+                decoder.gatherBatches(batchRows, scratch, batches);
             }
             return batches.get(batchIndex);
-        }
-
-        private void gatherBatches() {
-            while (batches.size() < batchRows.length) {
-                batches.add(new Vector(stepRows.getType()));
-            }
-            for (int index = batchIndex; countBatchRows(index) > 0; index++) {
-                batches.get(index).gather(stepRows, batchRows[index], countBatchRows(index));
-            }
         }
     }
 
@@ -73,7 +76,7 @@ final class ExchangeReceiver {
 
     ReceivedColumn addColumn(SqlType type) {
         decoders.add(new ColumnDecoder(type, taskCount));
-        return new ReceivedColumn(decoders.getLast().getRows());
+        return new ReceivedColumn(decoders.getLast());
     }
 
     void receiveMessages(List<ByteSlice> messages) {
@@ -81,19 +84,20 @@ final class ExchangeReceiver {
         if (rowCount == 0) {
             return;
         }
+        sortedDecoders.forEach(ColumnDecoder::decodeRows);
         int[] order = sorter == null ? getArrivalOrder(rowCount) : sorter.sortRows(rowCount);
-        receivedRowCount = rowCount;
         stepNumber++;
-        batchRows = new int[Math.ceilDiv(rowCount, Vector.BATCH_CAPACITY)][];
-        Arrays.setAll(batchRows, index -> IntArrays.copy(order, index * Vector.BATCH_CAPACITY, countBatchRows(index)));
-        for (int index = 0; index < batchRows.length; index++) {
-            batchIndex = index;
-            downstream.acceptBatch(countBatchRows(index));
+        batchRows.clear();
+        scratch = IntArrays.grow(scratch, rowCount, 0);
+        for (int start = 0; start < rowCount; start += Vector.BATCH_CAPACITY) {
+            batchRows.add(Arrays.copyOfRange(order, start, Math.min(start + Vector.BATCH_CAPACITY, rowCount)));
         }
-    }
+        for (int index = 0; index < batchRows.size(); index++) {
+            batchIndex = index;
+            downstream.acceptBatch(batchRows.get(index).length);
+        }
 
-    private int countBatchRows(int index) {
-        return Math.min(receivedRowCount - index * Vector.BATCH_CAPACITY, Vector.BATCH_CAPACITY);
+        decoders.forEach(ColumnDecoder::finishStep);
     }
 
     private int decodeMessages(List<ByteSlice> messages) {
@@ -104,7 +108,7 @@ final class ExchangeReceiver {
             while (source.getRemaining() > WordCodec.PADDING_BYTES) {
                 int rowCount = source.readVarintAsInt();
                 for (ColumnDecoder decoder : decoders) {
-                    decoder.readRows(task, source, stepRowCount, rowCount);
+                    decoder.readBlock(task, source, stepRowCount, rowCount);
                 }
                 stepRowCount += rowCount;
             }

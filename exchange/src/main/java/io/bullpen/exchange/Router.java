@@ -1,6 +1,5 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.Hashing;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
@@ -8,6 +7,7 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.over.SliceBoundaries;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,11 +15,17 @@ import java.util.stream.IntStream;
 /** Evaluates a {@link Routing}. */
 public final class Router {
     private final Routing routing;
-    private long[] hashes = {};
+    private final HashMapper hashMapper;
     private int[] keyGroups = {};
 
     public Router(Routing routing) {
         this.routing = routing;
+        int mask = routing instanceof Routing.ByHash hash ? -(KeyGroups.COUNT / hash.keyGroupCount()) : 0;
+        hashMapper = new HashMapper((hashes, count, results) -> {
+            for (int i = 0; i < count; i++) {
+                results[i] = KeyGroups.fromHash(hashes[i]) & mask;
+            }
+        });
     }
 
     /** Returns the filter that selects the keys which {@code placement} assigns to the task {@code taskIndex}. */
@@ -54,27 +60,22 @@ public final class Router {
      * @param keys the values of {@link Routing#keys}
      */
     public int[] computeKeyGroups(Vector[] keys, int rowCount) {
-        if (keyGroups.length < rowCount) {
-            keyGroups = new int[Math.max(rowCount, keyGroups.length * 2)];
-            hashes = new long[keyGroups.length];
-        }
-        switch (routing) {
-            case Routing.ToSingle single -> Arrays.fill(keyGroups, 0, rowCount, single.keyGroup());
-            case Routing.ByHash hash -> {
-                int mask = -(KeyGroups.COUNT / hash.keyGroupCount());
-                Hashing.hashRows(keys, rowCount, hashes);
-                for (int row = 0; row < rowCount; row++) {
-                    keyGroups[row] = KeyGroups.fromHash(hashes[row]) & mask;
-                }
+        return switch (routing) {
+            case Routing.ByHash _ -> hashMapper.mapRows(keys, rowCount);
+            case Routing.ToSingle single -> {
+                keyGroups = IntArrays.grow(keyGroups, rowCount, 0);
+                Arrays.fill(keyGroups, 0, rowCount, single.keyGroup());
+                yield keyGroups;
             }
             case Routing.BySourcePartition source -> {
+                keyGroups = IntArrays.grow(keyGroups, rowCount, 0);
                 SourcePartitioning partitioning = source.partitioning();
                 for (int row = 0; row < rowCount; row++) {
                     keyGroups[row] = KeyGroups.getFirst(
                             partitioning.computePartition(keys[0], row), partitioning.partitionCount());
                 }
+                yield keyGroups;
             }
-        }
-        return keyGroups;
+        };
     }
 }

@@ -30,6 +30,9 @@ final class RowSorter {
 
     private static final int MAX_RETAINED_KEY_BYTES = 64 << 20;
 
+    /** Keys with this many rows in a step precede the others, so that their batches have long {@link io.bullpen.runtime.Runs}. */
+    private static final int MIN_FREQUENT_KEY_ROWS = 32;
+
     private final Vector[] keys;
     private final Vector times;
     private final Vector sequences;
@@ -73,10 +76,10 @@ final class RowSorter {
         int timeBits = packEntries(keyIds, rowCount, rowBits);
         for (int bit = 0; bit < timeBits; bit += DIGIT_BITS) {
             int digitCount = 1 << Math.min(DIGIT_BITS, timeBits - bit);
-            sortByDigit(rowCount, rowBits + bit, digitCount - 1, digitCount);
+            sortByDigit(rowCount, rowBits + bit, digitCount - 1, digitCount, Integer.MAX_VALUE);
         }
         if (keyTable.size() > 1) {
-            sortByDigit(rowCount, rowBits + timeBits, Integer.MAX_VALUE, keyTable.size());
+            sortByDigit(rowCount, rowBits + timeBits, Integer.MAX_VALUE, keyTable.size(), MIN_FREQUENT_KEY_ROWS);
         }
         resolveTies(rowCount, rowBits);
         if (assignsSequences) {
@@ -105,8 +108,8 @@ final class RowSorter {
         return timeBits;
     }
 
-    /** Performs one stable counting sort. */
-    private void sortByDigit(int rowCount, int shift, int mask, int digitCount) {
+    /** Performs one stable counting sort. The digits with at least {@code minLeadingRows} rows precede the others. */
+    private void sortByDigit(int rowCount, int shift, int mask, int digitCount, int minLeadingRows) {
         counts = IntArrays.grow(counts, digitCount, 0);
         int[] offsets = counts;
         long[] source = entries;
@@ -115,16 +118,30 @@ final class RowSorter {
         for (int i = 0; i < rowCount; i++) {
             offsets[(int) (source[i] >>> shift) & mask]++;
         }
-        for (int digit = 0, offset = 0; digit < digitCount; digit++) {
-            int count = offsets[digit];
-            offsets[digit] = offset;
-            offset += count;
-        }
+        replaceCountsByOffsets(offsets, digitCount, minLeadingRows);
         for (int i = 0; i < rowCount; i++) {
             target[offsets[(int) (source[i] >>> shift) & mask]++] = source[i];
         }
         entries = target;
         spareEntries = source;
+    }
+
+    private static void replaceCountsByOffsets(int[] counts, int digitCount, int minLeadingRows) {
+        int trailingOffset = 0;
+        for (int digit = 0; digit < digitCount; digit++) {
+            trailingOffset += counts[digit] & ~((counts[digit] - minLeadingRows) >> 31);
+        }
+        int leadingOffset = 0;
+        for (int digit = 0; digit < digitCount; digit++) {
+            int count = counts[digit];
+            if (count >= minLeadingRows) {
+                counts[digit] = leadingOffset;
+                leadingOffset += count;
+            } else {
+                counts[digit] = trailingOffset;
+                trailingOffset += count;
+            }
+        }
     }
 
     private void resolveTies(int rowCount, int rowBits) {

@@ -17,7 +17,6 @@ import io.bullpen.runtime.Step;
 import io.bullpen.runtime.expression.RowSelector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ public final class SliceRouter implements RowSelector {
     private final double[] rangeStarts;
     private final double[] rangeWidths;
 
-    private long[] hashes = {};
+    private final HashMapper rangeMapper = new HashMapper(this::findRangesByHash);
     private int[] rangesByRow = {};
     private int[] selectedRows = {};
     private long startNanos;
@@ -62,13 +61,13 @@ public final class SliceRouter implements RowSelector {
         rangesByHash.defaultReturnValue(UNSPLIT);
         if (column != null) {
             SqlType type = column.type();
-            hashValues(
-                    Vector.of(
-                            type,
-                            keys.stream()
-                                    .map(key -> new Literal(key.text(), type).toValue())
-                                    .toList()),
-                    keys.size());
+            Vector values = Vector.of(
+                    type,
+                    keys.stream()
+                            .map(key -> new Literal(key.text(), type).toValue())
+                            .toList());
+            long[] hashes = new long[keys.size()];
+            Hashing.hashRows(new Vector[] {values}, keys.size(), hashes);
             for (int range = 0; range < keys.size(); range++) {
                 rangesByHash.put(hashes[range], range);
             }
@@ -114,7 +113,7 @@ public final class SliceRouter implements RowSelector {
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
             selectedRows[count] = row;
-            count += rangesByRow[row] == UNSPLIT ? 0 : 1;
+            count += ~rangesByRow[row] >>> 31;
         }
         return new Selection(selectedRows, count);
     }
@@ -126,32 +125,28 @@ public final class SliceRouter implements RowSelector {
 
     /** Overwrites the {@code keyGroups} of the sliced rows in the current batch. */
     void assignSlices(int[] keyGroups, int rowCount) {
-        findRanges(keyColumn, rowCount);
+        Selection sliced = selectRows(rowCount);
         long[] times = timeColumn.read().getWords();
         // The first step starts at Long.MIN_VALUE, so differences are unsigned. Halving makes them fit a long.
         double scale = 1 / (((endNanos - startNanos) >>> 1) + 1.0);
-        for (int row = 0; row < rowCount; row++) {
+        for (int i = 0; i < sliced.count(); i++) {
+            int row = sliced.rows()[i];
             int range = rangesByRow[row];
-            if (range != UNSPLIT) {
-                double fraction = ((times[row] - startNanos) >>> 1) * scale;
-                double keyGroup = rangeStarts[range] + fraction * rangeWidths[range];
-                keyGroups[row] = Math.min((int) keyGroup, KeyGroups.COUNT - 1);
-            }
+            double fraction = ((times[row] - startNanos) >>> 1) * scale;
+            double keyGroup = rangeStarts[range] + fraction * rangeWidths[range];
+            keyGroups[row] = Math.min((int) keyGroup, KeyGroups.COUNT - 1);
         }
     }
 
     private void findRanges(@Nullable ColumnReader values, int rowCount) {
-        rangesByRow = IntArrays.grow(rangesByRow, rowCount, 0);
-        if (values != null) {
-            hashValues(values.read(), rowCount);
-            for (int row = 0; row < rowCount; row++) {
-                rangesByRow[row] = rangesByHash.get(hashes[row]);
-            }
-        }
+        rangesByRow = values == null
+                ? IntArrays.grow(rangesByRow, rowCount, 0)
+                : rangeMapper.mapRows(new Vector[] {values.read()}, rowCount);
     }
 
-    private void hashValues(Vector values, int rowCount) {
-        hashes = LongArrays.grow(hashes, rowCount, 0);
-        Hashing.hashRows(new Vector[] {values}, rowCount, hashes);
+    private void findRangesByHash(long[] hashes, int count, int[] ranges) {
+        for (int i = 0; i < count; i++) {
+            ranges[i] = rangesByHash.get(hashes[i]);
+        }
     }
 }

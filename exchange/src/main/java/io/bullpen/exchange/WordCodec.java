@@ -40,15 +40,53 @@ final class WordCodec {
         target.writeLong(0);
     }
 
-    static void readWords(ByteReader source, long[] words, int firstIndex, int count) {
+    /** Returns a view of the next {@code count} words of {@code source}. */
+    static EncodedWords readWords(ByteReader source, int count) {
         long base = source.readVarint();
         int width = source.readByte();
-        int unusedBits = Long.SIZE - width * Byte.SIZE;
         ByteSlice differences = source.readBytes(count * width);
-        byte[] bytes = differences.array();
-        int start = differences.offset();
-        for (int i = 0; i < count; i++) {
-            words[firstIndex + i] = base + ((ByteReader.getLong(bytes, start + i * width) << unusedBits) >> unusedBits);
+        return new EncodedWords(base, width, differences.array(), differences.offset(), count);
+    }
+
+    /** Words that are still in their message. */
+    static final class EncodedWords {
+        final long base;
+        final int count;
+        private final int width;
+        private final byte[] bytes;
+        private final int start;
+
+        private EncodedWords(long base, int width, byte[] bytes, int start, int count) {
+            this.base = base;
+            this.width = width;
+            this.bytes = bytes;
+            this.start = start;
+            this.count = count;
+        }
+
+        long getWord(int index) {
+            int unusedBits = Long.SIZE - width * Byte.SIZE;
+            return base + ((ByteReader.getLong(bytes, start + index * width) << unusedBits) >> unusedBits);
+        }
+
+        void decodeWords(long[] target, int firstIndex) {
+            for (int i = 0; i < count; i++) {
+                target[firstIndex + i] = getWord(i);
+            }
+        }
+
+        /** Writes each word minus {@code origin} to {@code target}, and returns false if one of those does not fit. */
+        boolean tryDecodeOffsets(long origin, int[] target, int firstIndex) {
+            if (width > Integer.BYTES) {
+                return false;
+            }
+            long lostBits = 0;
+            for (int i = 0; i < count; i++) {
+                long offset = getWord(i) - origin;
+                target[firstIndex + i] = (int) offset;
+                lostBits |= offset ^ (int) offset;
+            }
+            return lostBits == 0;
         }
     }
 }

@@ -63,5 +63,15 @@ final class OperatorLinks implements InputBinder, BatchConsumer {
         public Vector read() {
             return reader.read();
         }
+
+        @Override
+        public void gatherRows(int[] rows, int count, Vector target) {
+            reader.gatherRows(rows, count, target);
+        }
+
+        @Override
+        public boolean canSkipRows() {
+            return reader.canSkipRows();
+        }
     }
 }

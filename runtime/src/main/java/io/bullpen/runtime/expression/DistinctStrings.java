@@ -56,6 +56,10 @@ public final class DistinctStrings {
         return newValues;
     }
 
+    Vector readColumn() {
+        return column.read();
+    }
+
     /** Binds an expression of the column to {@link #getNewValues}. */
     ColumnReader bindOverNewValues(Expression expression) {
         return newValueScope.bind(expression);
@@ -75,13 +79,13 @@ public final class DistinctStrings {
         int rowCount = scope.getRowCount();
         valueIdsByKey = IntArrays.grow(valueIdsByKey, MARK_COUNT + dictionary.size());
         long[] codes = strings.getWords();
-        if (!strings.hasMarks()
-                && StringInterner.tryTranslateCodes(codes, rowCount, valueIdsByKey, MARK_COUNT, valueIds)) {
+        if (strings.hasMarks()
+                ? tryTranslateMarked(codes, strings.useMarks(), rowCount, valueIds)
+                : StringInterner.tryTranslateCodes(codes, rowCount, valueIdsByKey, MARK_COUNT, valueIds)) {
             return valueIds;
         }
         for (int row = 0; row < rowCount; row++) {
-            int mark = strings.getMark(row);
-            int key = mark | ((MARK_COUNT + (int) codes[row]) & ((mark - 1) >> 31));
+            int key = toKey(codes[row], strings.getMark(row));
             if (valueIdsByKey[key] == 0) {
                 keysByValueId.add(key);
                 valueIdsByKey[key] = keysByValueId.size();
@@ -89,6 +93,20 @@ public final class DistinctStrings {
             valueIds[row] = valueIdsByKey[key] - 1;
         }
         return valueIds;
+    }
+
+    /** Returns false if a value has no ID yet. */
+    private boolean tryTranslateMarked(long[] codes, byte[] marks, int rowCount, int[] valueIds) {
+        int signBits = 0;
+        for (int row = 0; row < rowCount; row++) {
+            valueIds[row] = valueIdsByKey[toKey(codes[row], marks[row])] - 1;
+            signBits |= valueIds[row];
+        }
+        return signBits >= 0;
+    }
+
+    private static int toKey(long code, int mark) {
+        return mark | ((MARK_COUNT + (int) code) & ((mark - 1) >> 31));
     }
 
     private void restart(StringDictionary dictionary) {

@@ -3,11 +3,15 @@ package io.bullpen.runtime.expression;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.Runs;
 import java.util.function.Supplier;
 
 /** Selects the TRUE rows of a BOOLEAN column, and reports its errors. */
 final class PredicateSelector implements RowSelector {
-    private static final int BLOCK_ROWS = 8;
+    /** A vectorized search for the next TRUE row costs as much as a plain loop over this many rows. */
+    private static final int ROWS_PER_SEARCH = 32;
+
+    private static final int MIN_SEARCH_COUNT = 4;
 
     private final ColumnReader predicate;
     private final BufferPool.Borrower borrower;
@@ -41,23 +45,18 @@ final class PredicateSelector implements RowSelector {
         rowBorrower.returnBuffers();
     }
 
-    /** Skips blocks without a TRUE row, which are the rule for an alert. Has no branch per row. */
+    /** Searches for each TRUE row while they are rare, as in an alert, and otherwise has no branch per row. */
     private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
         int count = 0;
-        int first = 0;
-        for (; first <= rowCount - BLOCK_ROWS; first += BLOCK_ROWS) {
-            long any = 0;
-            for (int i = 0; i < BLOCK_ROWS; i++) {
-                any |= conditions[first + i];
-            }
-            if (any != 0) {
-                for (int i = 0; i < BLOCK_ROWS; i++) {
-                    rows[count] = first + i;
-                    count += (int) conditions[first + i];
-                }
+        int row = 0;
+        while (row < rowCount && count < MIN_SEARCH_COUNT + row / ROWS_PER_SEARCH) {
+            if (conditions[row] == 0) {
+                row = Runs.findRunEnd(conditions, row, rowCount);
+            } else {
+                rows[count++] = row++;
             }
         }
-        for (int row = first; row < rowCount; row++) {
+        for (; row < rowCount; row++) {
             rows[count] = row;
             count += (int) conditions[row];
         }

@@ -32,7 +32,7 @@ final class BlockAddresses {
             descriptions[run * RUN_INTS + 3] = rings.getFirstAddress(keyId);
             descriptions[run * RUN_INTS + 4] = rings.getCapacity(keyId);
         }
-        repeatDescriptions(runs.runsByRow);
+        repeatDescriptions(runs.getRunsByRow());
     }
 
     /** Returns, for each row, the position of the oldest row that its key retains. */

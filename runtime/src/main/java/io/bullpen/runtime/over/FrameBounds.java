@@ -50,6 +50,19 @@ final class FrameBounds {
         return range != null ? range.getMaxFrameRows() : frame.preceding() + 1;
     }
 
+    /** Returns true if the runs are long, and every bounded frame of the block has {@link #getMaxFrameRows} rows. */
+    boolean hasLongRunsOfFullFrames() {
+        if (!runs.hasLongRuns || frame.unit() != Frame.Unit.ROWS) {
+            return false;
+        }
+        for (int run = 0; run < runs.runCount; run++) {
+            if (getFirstVisible(run) > getNominalStart(runs.runStarts[run])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the position after each row's frame. */
     int[] getEnds() {
         return frame.unit() == Frame.Unit.RANGE
@@ -87,8 +100,9 @@ final class FrameBounds {
 
     private void skipHiddenRows(int[] starts) {
         int[] firstVisible = callStart.getFirstVisible(history);
+        int[] runsByRow = runs.getRunsByRow();
         for (int row = 0; row < runs.rowCount; row++) {
-            starts[row] = Math.max(starts[row], firstVisible[runs.runsByRow[row]]);
+            starts[row] = Math.max(starts[row], firstVisible[runsByRow[row]]);
         }
     }
 

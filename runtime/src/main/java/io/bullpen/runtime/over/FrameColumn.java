@@ -113,11 +113,12 @@ final class FrameColumn implements ColumnReader {
             values.requestPositions(run, starts[runStarts[run]], starts[runStarts[run + 1] - 1] + 1);
         }
         values.loadRequested();
+        int[] runsByRow = values.runs.getRunsByRow();
         for (int row = 0; row < values.runs.rowCount; row++) {
             if (row - starts[row] < minDistance) {
                 result.setMark(row, Vector.NULL);
             } else {
-                values.loadValue(values.runs.runsByRow[row], starts[row], result, row);
+                values.loadValue(runsByRow[row], starts[row], result, row);
             }
         }
     }

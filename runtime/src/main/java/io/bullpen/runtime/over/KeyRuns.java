@@ -3,6 +3,7 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.BufferPool;
+import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.state.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -24,8 +25,12 @@ final class KeyRuns {
     /** The first row of each run, followed by {@link #rowCount}. */
     int[] runStarts = {};
 
-    int[] runsByRow = {};
+    /** True if the block is faster to process by run than by row. See {@link Runs}. */
+    boolean hasLongRuns;
 
+    private int[] runsByRow = {};
+    private boolean hasRunsByRow;
+    private final Supplier<Runs> longRuns;
     private final int rowCountField = records.allocateField();
     private final Supplier<Buffers> buffers;
     private final List<Supplier<Vector>> keyBuffers;
@@ -40,21 +45,18 @@ final class KeyRuns {
     KeyRuns(List<SqlType> keyTypes, BufferPool pool) {
         borrower = pool.createBorrower();
         buffers = borrower.bindBuffer(Buffers.class, Buffers::new);
+        longRuns = borrower.bindBuffer(Runs.class, Runs::new);
         keyBuffers = keyTypes.stream().map(borrower::bindVector).toList();
         runKeys = new Vector[keyTypes.size()];
-        keys = new KeyTable(keyTypes);
+        // Batches and slice boundaries have different dictionaries, and alternate in every step.
+        keys = KeyTable.createShared(keyTypes);
     }
 
     /** Finds the runs by comparing adjacent rows, so that a key is looked up once per run. */
     void beginBlock(Vector[] keyColumns, int blockRowCount) {
         reserveRows(blockRowCount);
         rowCount = blockRowCount;
-        Arrays.fill(runsByRow, 0, rowCount, 0);
-        runsByRow[0] = 1;
-        for (Vector column : keyColumns) {
-            flagChanges(column, rowCount, runsByRow);
-        }
-        runCount = replaceFlagsByRuns(runsByRow, rowCount, runStarts);
+        findRuns(keyColumns);
         for (int i = 0; i < runKeys.length; i++) {
             runKeys[i] = keyBuffers.get(i).get();
             runKeys[i].gather(keyColumns[i], runStarts, runCount);
@@ -75,6 +77,7 @@ final class KeyRuns {
         runsByRow = borrowed.runsByRow;
         rowCount = 0;
         runCount = 0;
+        hasRunsByRow = false;
     }
 
     /** Adds a run, unless it is empty, to a block of restored rows, which has no {@link #finishBlock}. */
@@ -82,10 +85,11 @@ final class KeyRuns {
         if (length == 0) {
             return;
         }
-        Arrays.fill(runsByRow, rowCount, rowCount + length, runCount);
+
         rowCount += length;
         runKeyIds[runCount++] = keyId;
         runStarts[runCount] = rowCount;
+        hasLongRuns = Runs.areLong(runCount, rowCount);
     }
 
     void finishBlock() {
@@ -98,6 +102,14 @@ final class KeyRuns {
     void internKeys(Vector[] keyColumns, int count, int[] keyIds) {
         keys.internKeys(keyColumns, count, keyIds);
         records.reserveKeys(keys.size());
+    }
+
+    int[] getRunsByRow() {
+        for (int run = 0; !hasRunsByRow && run < runCount; run++) {
+            Arrays.fill(runsByRow, runStarts[run], runStarts[run + 1], run);
+        }
+        hasRunsByRow = true;
+        return runsByRow;
     }
 
     int getRunLength(int run) {
@@ -114,6 +126,22 @@ final class KeyRuns {
 
     long getRetainedBytes() {
         return keys.getRetainedBytes() + records.getRetainedBytes();
+    }
+
+    private void findRuns(Vector[] keyColumns) {
+        hasLongRuns = longRuns.get().tryFindLongRuns(keyColumns, rowCount);
+        hasRunsByRow = !hasLongRuns;
+        if (hasLongRuns) {
+            runCount = longRuns.get().getCount();
+            runStarts = longRuns.get().getStarts();
+            return;
+        }
+        Arrays.fill(runsByRow, 0, rowCount, 0);
+        runsByRow[0] = 1;
+        for (Vector column : keyColumns) {
+            flagChanges(column, rowCount, runsByRow);
+        }
+        runCount = replaceFlagsByRuns(runsByRow, rowCount, runStarts);
     }
 
     /** Marks each run's key by complementing its row count, and then removes the marks. */

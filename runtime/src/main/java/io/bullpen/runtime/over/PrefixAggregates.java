@@ -5,6 +5,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.expression.MagnitudeBounds;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** COUNT, SUM and AVG of bounded frames, as differences of prefix sums. The last two require {@link #canSum}. */
@@ -36,19 +37,19 @@ final class PrefixAggregates {
     }
 
     void computeCounts(FrameBounds bounds, long[] target) {
-        int[] counts = countValues(bounds, bounds.computeStarts(), target);
+        int[] counts = countValues(describeFrames(bounds), target);
         for (int row = 0; row < values.runs.rowCount; row++) {
             target[row] = counts[row];
         }
     }
 
     void computeSums(FrameBounds bounds, Vector target) {
-        int[] starts = bounds.computeStarts();
-        int[] counts = countValues(bounds, starts, target.getWords());
+        RowHistory.Frames frames = describeFrames(bounds);
+        int[] counts = countValues(frames, target.getWords());
         if (sumsDoubles) {
-            values.history.sumDoubles(starts, bounds.findPeerEnds(), target.getWords());
+            values.history.sumDoubles(frames, target.getWords());
         } else {
-            values.history.sumWords(starts, bounds.findPeerEnds(), target.getWords());
+            values.history.sumWords(frames, target.getWords());
         }
         for (int row = 0; values.history.hasNulls() && row < values.runs.rowCount; row++) {
             if (counts[row] == 0) {
@@ -78,19 +79,30 @@ final class PrefixAggregates {
         }
     }
 
-    /** Returns the number of values in each frame that are not NULL. Overwrites {@code scratch}. */
-    private int[] countValues(FrameBounds bounds, int[] starts, long[] scratch) {
+    /** Also writes the number of rows in each frame to {@code countBuffer}. */
+    private RowHistory.Frames describeFrames(FrameBounds bounds) {
         int rowCount = values.runs.rowCount;
         Counts buffer = countBuffer.get();
         buffer.elements = IntArrays.grow(buffer.elements, rowCount, 0);
         int[] counts = buffer.elements;
+        if (bounds.hasLongRunsOfFullFrames()) {
+            Arrays.fill(counts, 0, rowCount, (int) bounds.getMaxFrameRows());
+            return values.history.describeFullFrames((int) bounds.getFrame().preceding());
+        }
+        int[] starts = bounds.computeStarts();
         int[] ends = bounds.getEnds();
         for (int row = 0; row < rowCount; row++) {
             counts[row] = ends[row] - starts[row];
         }
+        return values.history.describeFrames(starts, bounds.findPeerEnds());
+    }
+
+    /** Returns the number of values in each frame that are not NULL. Overwrites {@code scratch}. */
+    private int[] countValues(RowHistory.Frames frames, long[] scratch) {
+        int[] counts = countBuffer.get().elements;
         if (values.history.hasNulls()) {
-            values.history.countNulls(starts, bounds.findPeerEnds(), scratch);
-            for (int row = 0; row < rowCount; row++) {
+            values.history.countNulls(frames, scratch);
+            for (int row = 0; row < values.runs.rowCount; row++) {
                 counts[row] -= (int) scratch[row];
             }
         }

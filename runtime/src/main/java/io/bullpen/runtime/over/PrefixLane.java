@@ -10,9 +10,7 @@ import java.util.function.Supplier;
  */
 final class PrefixLane {
     private static final int INACTIVE = -1;
-
-    /** The wide entries in a cache line. */
-    private static final int PREFETCH_STRIDE = 8;
+    private static final int CACHE_LINE_BYTES = 64;
 
     private final KeyRuns runs;
     private final KeyRecords records;
@@ -23,12 +21,14 @@ final class PrefixLane {
     private long[] wideEntries = {};
     private boolean wide;
 
-    /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
+    /** Keeps the JIT compiler from removing the loads of {@link #prefetchLines}. */
     long prefetchedBits;
 
     private static final class Buffers {
         /** The entry that follows each row of the block. */
         long[] endEntries = {};
+
+        final CacheLines lines = new CacheLines();
     }
 
     PrefixLane(KeyRuns runs) {
@@ -94,7 +94,11 @@ final class PrefixLane {
         for (int run = 0; run < runs.runCount; run++) {
             endEntries[runs.runStarts[run]] = records.getField(runs.runKeyIds[run], headField);
         }
-        accumulateWords(words, blockAddress, endEntries);
+        if (runs.hasLongRuns) {
+            accumulateByRun(words, blockAddress, endEntries);
+        } else {
+            accumulateByRow(words, blockAddress, endEntries);
+        }
         for (int run = 0; run < runs.runCount; run++) {
             records.setField(runs.runKeyIds[run], headField, endEntries[runs.runStarts[run + 1] - 1]);
         }
@@ -103,11 +107,26 @@ final class PrefixLane {
     /** Sums each row of the block and its key's earlier rows that follow the entry at {@code addresses[row]}. */
     void sumFrames(int[] addresses, long[] target) {
 
-        prefetchEntries(addresses);
+        buffers.get().lines.listRuns(runs, addresses, getEntriesPerLine());
+        prefetchLines();
         long[] endEntries = buffers.get().endEntries;
         int rowCount = runs.rowCount;
         for (int row = 0; row < rowCount; row++) {
             target[row] = subtractEntry(endEntries[row], addresses[row]);
+        }
+    }
+
+    /** Is {@link #sumFrames(int[], long[])} for the addresses that {@code segments} pair with the rows. */
+    void sumFrames(RingSegments segments, long[] target) {
+        prefetchSegments(segments);
+        long[] endEntries = buffers.get().endEntries;
+        for (int segment = 0; segment < segments.count; segment++) {
+            int firstRow = segments.firstRows[segment];
+            int endRow = firstRow + segments.lengths[segment];
+            int offset = segments.firstAddresses[segment] - firstRow;
+            for (int row = firstRow; row < endRow; row++) {
+                target[row] = subtractEntry(endEntries[row], offset + row);
+            }
         }
     }
 
@@ -119,11 +138,22 @@ final class PrefixLane {
         }
     }
 
-    /** Loads {@code count} words. {@code addressPairs} has the entry before and the entry after each of them. */
-    void loadWords(int[] addressPairs, int count, long[] target) {
-        prefetchWords(addressPairs, count);
-        for (int i = 0; i < count; i++) {
-            target[i] = loadWord(addressPairs[2 * i], addressPairs[2 * i + 1]);
+    void prefetchSegments(RingSegments segments) {
+        buffers.get().lines.listSegments(segments, getEntriesPerLine());
+        prefetchLines();
+    }
+
+    /** Loads the word of each row, which {@code segments} pair with the entry that precedes it. */
+    void loadWords(RingSegments segments, long[] target) {
+        prefetchSegments(segments);
+        for (int segment = 0; segment < segments.count; segment++) {
+            int firstRow = segments.firstRows[segment];
+            int lastRow = firstRow + segments.lengths[segment] - 1;
+            int offset = segments.firstAddresses[segment] - firstRow;
+            for (int row = firstRow; row < lastRow; row++) {
+                target[row] = loadWord(offset + row, offset + row + 1);
+            }
+            target[lastRow] = loadWord(offset + lastRow, segments.nextAddresses[segment]);
         }
     }
 
@@ -139,6 +169,18 @@ final class PrefixLane {
         }
     }
 
+    void storeEndEntries(RingSegments segments) {
+        long[] endEntries = buffers.get().endEntries;
+        for (int segment = 0; segment < segments.count; segment++) {
+            int firstRow = segments.firstRows[segment];
+            int endRow = firstRow + segments.lengths[segment];
+            int offset = segments.firstAddresses[segment] - firstRow;
+            for (int row = firstRow; row < endRow; row++) {
+                setEntry(offset + row, endEntries[row]);
+            }
+        }
+    }
+
     void copyEntries(int sourceAddress, int targetAddress, int count) {
         Object entries = wide ? wideEntries : narrowEntries;
         System.arraycopy(entries, sourceAddress, entries, targetAddress, count);
@@ -148,12 +190,25 @@ final class PrefixLane {
         return (long) narrowEntries.length * Integer.BYTES + (long) wideEntries.length * Long.BYTES;
     }
 
+    private void accumulateByRun(long[] words, int blockAddress, long[] endEntries) {
+        for (int run = 0; run < runs.runCount; run++) {
+            int end = runs.runStarts[run + 1];
+            long entry = endEntries[runs.runStarts[run]];
+            for (int row = runs.runStarts[run]; row < end; row++) {
+                setEntry(blockAddress + row, entry);
+                entry += words[row];
+                endEntries[row] = entry;
+            }
+        }
+    }
+
     /** Takes each run's head from its first element of {@code endEntries}, without a branch. */
-    private void accumulateWords(long[] words, int blockAddress, long[] endEntries) {
+    private void accumulateByRow(long[] words, int blockAddress, long[] endEntries) {
         long entry = 0;
         int previousRun = -1;
+        int[] runsByRow = runs.getRunsByRow();
         for (int row = 0; row < runs.rowCount; row++) {
-            int run = runs.runsByRow[row];
+            int run = runsByRow[row];
             int startMask = previousRun - run;
             entry = (entry & ~startMask) | (endEntries[row] & startMask);
             setEntry(blockAddress + row, entry);
@@ -167,22 +222,17 @@ final class PrefixLane {
         return wide ? entry - wideEntries[earlierAddress] : (int) entry - narrowEntries[earlierAddress];
     }
 
-    /** Loads the first entry of each run. Nearly every load misses the cache, so more misses overlap than in a loop over rows. */
-    private void prefetchEntries(int[] addresses) {
+    private void prefetchLines() {
+        CacheLines lines = buffers.get().lines;
         long bits = 0;
-        for (int run = 0; run < runs.runCount; run++) {
-            bits |= getEntry(addresses[runs.runStarts[run]]);
+        for (int i = 0; i < lines.count; i++) {
+            bits |= getEntry(lines.addresses[i]);
         }
         prefetchedBits = bits;
     }
 
-    /** Consecutive words mostly share a cache line, so a loop over all of them would overlap few misses. */
-    private void prefetchWords(int[] addressPairs, int count) {
-        long bits = 0;
-        for (int i = 0; i < count; i += PREFETCH_STRIDE) {
-            bits |= getEntry(addressPairs[2 * i]);
-        }
-        prefetchedBits = bits;
+    private int getEntriesPerLine() {
+        return CACHE_LINE_BYTES / (wide ? Long.BYTES : Integer.BYTES);
     }
 
     private long getEntry(int address) {

@@ -3,7 +3,6 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -35,11 +34,13 @@ final class RowHistory {
     private final RingPool pool;
     private final IntArrayList growingRuns = new IntArrayList();
     private final Supplier<BlockAddresses> blockAddresses;
+    private final Supplier<RingSegments> segments;
     private final Supplier<Vector> laneBuffer;
     private final Supplier<Vector> digitBuffer;
-    private final Supplier<Requests> requestBuffer;
+    private final Supplier<RingSegments> requestBuffer;
 
     private int requestedCount;
+    private boolean hasBlockAddresses;
 
     private PrefixLane[] activeLanes = {};
 
@@ -48,9 +49,10 @@ final class RowHistory {
     /** Null unless doubles are summed, and every value so far has had digits. */
     private @Nullable DoubleDigits doubleDigits;
 
-    private static final class Requests {
-        /** For each value that {@link #requestValues} has listed, the address before it and the address after it. */
-        int[] addressPairs = {};
+    /** The frames of the block's rows. They are valid until others are described. */
+    @FunctionalInterface
+    interface Frames {
+        void sumLane(PrefixLane lane, long[] target);
     }
 
     RowHistory(KeyRuns runs, int maxSize) {
@@ -65,8 +67,9 @@ final class RowHistory {
         Stream.of(highWords, upperDigits, lowerDigits).forEach(lane -> lane.widenEntries(rings));
         pool = new RingPool(maxSize + 1);
         blockAddresses = runs.borrower.bindBuffer(BlockAddresses.class, BlockAddresses::new);
+        segments = runs.borrower.bindBuffer(RingSegments.class, RingSegments::new);
         digitBuffer = runs.borrower.bindVector(SqlType.BIGINT);
-        requestBuffer = runs.borrower.bindBuffer(Requests.class, Requests::new);
+        requestBuffer = runs.borrower.bindBuffer(RingSegments.class, RingSegments::new);
         laneBuffer = runs.borrower.bindVector(SqlType.BIGINT);
     }
 
@@ -81,7 +84,7 @@ final class RowHistory {
             return;
         }
         growRings();
-        blockAddresses.get().describeBlock(runs, rings);
+        hasBlockAddresses = false;
         if (values != null) {
             stageWords(values);
             if (values.hasMarks() || nulls.isActive()) {
@@ -104,7 +107,7 @@ final class RowHistory {
 
     /** Returns, for each row of the block, the position of the oldest row that its key retains. */
     int[] getFirstRetained() {
-        return blockAddresses.get().getFirstRetained();
+        return getBlockAddresses().getFirstRetained();
     }
 
     /** Returns false if only rows have been counted, as for {@code COUNT(*)}. */
@@ -126,22 +129,38 @@ final class RowHistory {
         return doubleDigits != null && rowCount <= doubleDigits.getMaxFrameRows();
     }
 
-    /** Sums each row's positions {@code [starts[row], ends[row])}. If {@code ends} is null, the row is the last. */
-    void sumWords(int[] starts, int @Nullable [] ends, long[] target) {
-        sumFrames(words, starts, ends, target);
+    /** Describes each row's positions {@code [starts[row], ends[row])}. If {@code ends} is null, the row is the last. */
+    Frames describeFrames(int[] starts, int @Nullable [] ends) {
+        int[] addresses = getBlockAddresses().translatePositions(starts, pool.reserveBlock(runs.rowCount));
+        return (lane, target) -> {
+            lane.sumFrames(addresses, target);
+            if (ends != null) {
+                lane.addFollowingRows(ends, target);
+            }
+        };
+    }
+
+    /** Describes frames that all consist of their own row and {@code precedingCount} earlier ones. */
+    Frames describeFullFrames(int precedingCount) {
+        segments.get().describeFrames(runs, rings, precedingCount, pool.reserveBlock(runs.rowCount));
+        return (lane, target) -> lane.sumFrames(segments.get(), target);
+    }
+
+    void sumWords(Frames frames, long[] target) {
+        frames.sumLane(words, target);
     }
 
     /** Is {@link #sumWords} for doubles. Requires {@link #canSumDoubles}. */
-    void sumDoubles(int[] starts, int @Nullable [] ends, long[] target) {
+    void sumDoubles(Frames frames, long[] target) {
         long[] lowerSums = borrowWords(runs.rowCount);
-        sumFrames(upperDigits, starts, ends, target);
-        sumFrames(lowerDigits, starts, ends, lowerSums);
+        frames.sumLane(upperDigits, target);
+        frames.sumLane(lowerDigits, lowerSums);
         Objects.requireNonNull(doubleDigits).combineSums(target, lowerSums, runs.rowCount);
     }
 
     /** Is {@link #sumWords} for the number of NULLs. Requires {@link #hasNulls}. */
-    void countNulls(int[] starts, int @Nullable [] ends, long[] target) {
-        sumFrames(nulls, starts, ends, target);
+    void countNulls(Frames frames, long[] target) {
+        frames.sumLane(nulls, target);
     }
 
     /** Returns the word of a retained value. The key's newest has the {@code distance} 1. */
@@ -155,39 +174,30 @@ final class RowHistory {
      */
     int requestValues(int keyId, int distance, int count) {
         int firstRow = requestedCount;
+        getRequests().addRingRange(rings, keyId, firstRow, rings.getAddress(keyId, distance), count);
         requestedCount += count;
-        Requests requests = requestBuffer.get();
-        requests.addressPairs = IntArrays.grow(requests.addressPairs, 2 * requestedCount);
-        int[] addressPairs = requests.addressPairs;
-        int capacity = rings.getCapacity(keyId);
-        int lastAddress = rings.getFirstAddress(keyId) + capacity - 1;
-        int address = rings.getAddress(keyId, distance);
-        for (int row = firstRow; row < requestedCount; row++) {
-            addressPairs[2 * row] = address;
-            address += 1 - (capacity & ((lastAddress - address - 1) >> 31));
-            addressPairs[2 * row + 1] = address;
-        }
         return firstRow;
     }
 
     /** Replaces the rows of {@code target} by the values that were requested since the previous call. */
     void loadRequested(Vector target) {
+        RingSegments requests = getRequests();
         int count = requestedCount;
         requestedCount = 0;
         target.reset(count);
         long[] values = target.getWords();
         if (words.isActive()) {
-            words.loadWords(requestBuffer.get().addressPairs, count, values);
+            words.loadWords(requests, values);
         }
         if (nulls.isActive()) {
-            long[] laneWords = loadLaneWords(nulls, count);
+            long[] laneWords = loadLaneWords(nulls, requests, count);
             byte[] marks = target.useMarks();
             for (int row = 0; row < count; row++) {
                 marks[row] = (byte) laneWords[row];
             }
         }
         if (highWords.isActive()) {
-            long[] laneWords = loadLaneWords(highWords, count);
+            long[] laneWords = loadLaneWords(highWords, requests, count);
             for (int row = 0; row < count; row++) {
                 target.setWide(row, laneWords[row] ^ (values[row] >> 63), values[row]);
             }
@@ -197,7 +207,7 @@ final class RowHistory {
     /** Loads the requested values into the cache only. */
     void prefetchRequested() {
         for (PrefixLane lane : activeLanes) {
-            lane.loadWords(requestBuffer.get().addressPairs, requestedCount, borrowWords(requestedCount));
+            lane.prefetchSegments(getRequests());
         }
         requestedCount = 0;
     }
@@ -207,10 +217,7 @@ final class RowHistory {
         if (maxSize == 0) {
             return;
         }
-        int[] addresses = blockAddresses.get().computeAppendAddresses();
-        for (PrefixLane lane : activeLanes) {
-            lane.storeEndEntries(addresses);
-        }
+        storeEndEntries();
         for (int run = 0; run < runs.runCount; run++) {
             int keyId = runs.runKeyIds[run];
             int headIndex = (rings.getHeadIndex(keyId) + runs.getRunLength(run)) % rings.getCapacity(keyId);
@@ -233,6 +240,36 @@ final class RowHistory {
         return Arrays.stream(activeLanes)
                 .mapToLong(PrefixLane::getRetainedBytes)
                 .sum();
+    }
+
+    private RingSegments getRequests() {
+        RingSegments requests = requestBuffer.get();
+        if (requestedCount == 0) {
+            requests.clear();
+        }
+        return requests;
+    }
+
+    private BlockAddresses getBlockAddresses() {
+        if (!hasBlockAddresses) {
+            hasBlockAddresses = true;
+            blockAddresses.get().describeBlock(runs, rings);
+        }
+        return blockAddresses.get();
+    }
+
+    private void storeEndEntries() {
+        if (runs.hasLongRuns) {
+            segments.get().describeAppends(runs, rings);
+            for (PrefixLane lane : activeLanes) {
+                lane.storeEndEntries(segments.get());
+            }
+        } else {
+            int[] addresses = getBlockAddresses().computeAppendAddresses();
+            for (PrefixLane lane : activeLanes) {
+                lane.storeEndEntries(addresses);
+            }
+        }
     }
 
     private int computeNextSize(int run) {
@@ -305,16 +342,9 @@ final class RowHistory {
                 .toArray(PrefixLane[]::new);
     }
 
-    private void sumFrames(PrefixLane lane, int[] starts, int @Nullable [] ends, long[] target) {
-        lane.sumFrames(blockAddresses.get().translatePositions(starts, pool.reserveBlock(runs.rowCount)), target);
-        if (ends != null) {
-            lane.addFollowingRows(ends, target);
-        }
-    }
-
-    private long[] loadLaneWords(PrefixLane lane, int count) {
+    private long[] loadLaneWords(PrefixLane lane, RingSegments requests, int count) {
         long[] laneWords = borrowWords(count);
-        lane.loadWords(requestBuffer.get().addressPairs, count, laneWords);
+        lane.loadWords(requests, laneWords);
         return laneWords;
     }
 

@@ -37,8 +37,9 @@ final class TimeRanges {
     void processBlock(Vector timeColumn) {
         long[] times = timeColumn.getWords();
         peerEnds = IntArrays.grow(peerEnds, runs.rowCount);
+        int[] runsByRow = runs.getRunsByRow();
         for (int row = runs.rowCount - 1; row >= 0; row--) {
-            boolean hasPeer = row + 1 < runs.runStarts[runs.runsByRow[row] + 1] && times[row + 1] == times[row];
+            boolean hasPeer = row + 1 < runs.runStarts[runsByRow[row] + 1] && times[row + 1] == times[row];
             peerEnds[row] = hasPeer ? peerEnds[row + 1] : row + 1;
         }
         if (rangesByLength.isEmpty()) {

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 public final class FilterOperator implements Operator {
     private final InputBinder input;
     private final BufferPool.Borrower borrower;
+    private final Supplier<int[]> inputRowBuffer;
     private final RowSelector selector;
     private final BatchConsumer downstream;
     private RowSelector.Selection selection = new RowSelector.Selection(new int[0], 0);
@@ -25,6 +26,7 @@ public final class FilterOperator implements Operator {
         this.selector = selector;
         this.downstream = downstream;
         borrower = input.getPool().createBorrower();
+        inputRowBuffer = borrower.bindIndexArray();
     }
 
     @Override
@@ -34,16 +36,7 @@ public final class FilterOperator implements Operator {
 
     /** Returns the selected rows of an expression that is evaluated over the input. Each read copies them again. */
     public ColumnReader bindSelected(Expression expression) {
-        ColumnReader reader = input.bind(expression);
-        Supplier<Vector> target = borrower.bindVector(expression.type());
-        return () -> {
-            if (selection.count() == inputRowCount) {
-                return reader.read();
-            }
-            Vector selected = target.get();
-            selected.gather(reader.read(), selection.rows(), selection.count());
-            return selected;
-        };
+        return new SelectedColumn(input.bind(expression), borrower.bindVector(expression.type()));
     }
 
     /** Returns the input index of each row of the current output batch. */
@@ -69,5 +62,40 @@ public final class FilterOperator implements Operator {
             borrower.returnBuffers();
         }
         selector.releaseSelection();
+    }
+
+    private final class SelectedColumn implements ColumnReader {
+        private final ColumnReader source;
+        private final Supplier<Vector> buffer;
+
+        SelectedColumn(ColumnReader source, Supplier<Vector> buffer) {
+            this.source = source;
+            this.buffer = buffer;
+        }
+
+        @Override
+        public Vector read() {
+            if (selection.count() == inputRowCount) {
+                return source.read();
+            }
+            Vector selected = buffer.get();
+            source.gatherRows(selection.rows(), selection.count(), selected);
+            return selected;
+        }
+
+        @Override
+        public void gatherRows(int[] rows, int count, Vector target) {
+            int[] selectedRows = getSelectedRows();
+            int[] inputRows = inputRowBuffer.get();
+            for (int i = 0; i < count; i++) {
+                inputRows[i] = selectedRows[rows[i]];
+            }
+            source.gatherRows(inputRows, count, target);
+        }
+
+        @Override
+        public boolean canSkipRows() {
+            return true;
+        }
     }
 }

@@ -1,19 +1,24 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the group of a row from its key and time. It holds only the panes that have a row. */
 final class PaneTable {
@@ -27,6 +32,8 @@ final class PaneTable {
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
+    private final Supplier<Runs> runBuffer;
+    private final Supplier<Vector> paneIndexBuffer;
     private KeyTable keys;
 
     /** That of the last removed pane. Only one pane gets it, because a step may create thousands. */
@@ -51,6 +58,8 @@ final class PaneTable {
         borrower = binder.getPool().createBorrower();
         keyIdBuffer = borrower.bindIndexArray();
         groupBuffer = borrower.bindIndexArray();
+        runBuffer = borrower.bindBuffer(Runs.class, Runs::new);
+        paneIndexBuffer = borrower.bindVector(SqlType.BIGINT);
     }
 
     PaneGrid getGrid() {
@@ -81,17 +90,20 @@ final class PaneTable {
         return grid.getStartNanos(stepLastPaneIndex + 1);
     }
 
-    /** Passes the group of each row of the current batch to {@code input}. A step within one pane reads no times. */
+    /** Passes the groups of the current batch to {@code input}. A step within one pane reads no times. */
     void addBatch(int rowCount, AggregateTable.Input input) {
-        int[] keyIds = keyIdBuffer.get();
-        int[] groups = groupBuffer.get();
-        keys.internKeys(keyColumns.readVectors(), rowCount, keyIds);
-        if (stepFirstPaneIndex == stepLastPaneIndex) {
-            getOrCreateGroups(getOrCreatePane(stepFirstPaneIndex), keyIds, rowCount, groups);
+        Vector[] rowKeys = keyColumns.readVectors();
+        Vector paneIndexes = stepFirstPaneIndex == stepLastPaneIndex ? null : computePaneIndexes(rowCount);
+        Runs runs = runBuffer.get();
+        if (runs.tryFindLongRuns(paneIndexes == null ? rowKeys : appendVector(rowKeys, paneIndexes), rowCount)) {
+            if (paneIndexes != null) {
+                paneIndexes.gather(paneIndexes, runs.getStarts(), runs.getCount());
+            }
+            Vector[] runKeys = keys.gatherRows(rowKeys, runs.getStarts(), runs.getCount());
+            input.addRuns(findGroups(runKeys, paneIndexes, runs.getCount()), runs);
         } else {
-            assignByTime(timeColumn.read().getWords(), keyIds, rowCount, groups);
+            input.addBatch(findGroups(rowKeys, paneIndexes, rowCount), rowCount);
         }
-        input.addBatch(groups, rowCount);
         borrower.returnBuffers();
     }
 
@@ -154,30 +166,47 @@ final class PaneTable {
                 + getPanes().stream().mapToLong(Pane::getRetainedBytes).sum();
     }
 
-    private void assignByTime(long[] times, int[] keyIds, int rowCount, int[] groups) {
-        long earliest = Long.MAX_VALUE;
-        long latest = Long.MIN_VALUE;
-        for (int row = 0; row < rowCount; row++) {
-            earliest = Math.min(earliest, times[row]);
-            latest = Math.max(latest, times[row]);
+    private Vector computePaneIndexes(int rowCount) {
+        Vector paneIndexes = paneIndexBuffer.get();
+        paneIndexes.reset(rowCount);
+        grid.computePaneIndexes(timeColumn.read().getWords(), rowCount, paneIndexes.getWords());
+        return paneIndexes;
+    }
+
+    /** {@code paneIndexes} is null if the step is within one pane. */
+    private int[] findGroups(Vector[] rowKeys, @Nullable Vector paneIndexes, int rowCount) {
+        int[] keyIds = keyIdBuffer.get();
+        int[] groups = groupBuffer.get();
+        keys.internKeys(rowKeys, rowCount, keyIds);
+        if (paneIndexes != null && Runs.findRunEnd(paneIndexes.getWords(), 0, rowCount) < rowCount) {
+            assignGroupsByPane(paneIndexes.getWords(), keyIds, rowCount, groups);
+        } else {
+            long paneIndex =
+                    paneIndexes == null ? stepFirstPaneIndex : paneIndexes.getWords()[0];
+            getOrCreateGroups(getOrCreatePane(paneIndex), keyIds, rowCount, groups);
         }
-        Pane first = getOrCreatePane(grid.getPaneIndex(earliest));
-        Pane last = getOrCreatePane(grid.getPaneIndex(latest));
-        if (first.getIndex() == last.getIndex()) {
-            getOrCreateGroups(first, keyIds, rowCount, groups);
-            return;
-        }
-        first.reserveKeys(keys.size(), rowCount);
-        last.reserveKeys(keys.size(), rowCount);
-        long firstEndNanos = grid.getStartNanos(first.getIndex() + 1);
-        long lastStartNanos = grid.getStartNanos(last.getIndex());
+        return groups;
+    }
+
+    private void assignGroupsByPane(long[] paneIndexes, int[] keyIds, int rowCount, int[] groups) {
+        // Rows usually alternate between two adjacent panes, and those have different elements here.
+        @Nullable Pane[] panesByParity = new Pane[2];
         for (int row = 0; row < rowCount; row++) {
-            Pane pane = times[row] < firstEndNanos ? first : last;
-            if (Long.compareUnsigned(times[row] - firstEndNanos, lastStartNanos - firstEndNanos) < 0) {
-                pane = getOrCreatePane(grid.getPaneIndex(times[row]));
-                pane.reserveKeys(keys.size(), 1);
+            int parity = (int) paneIndexes[row] & 1;
+            Pane pane = panesByParity[parity];
+            if (pane == null || pane.getIndex() != paneIndexes[row]) {
+                int expectedRowCount = pane == null ? rowCount : 1;
+                pane = getOrCreatePane(paneIndexes[row]);
+                pane.reserveKeys(keys.size(), expectedRowCount);
+                panesByParity[parity] = pane;
             }
             groups[row] = pane.getOrCreateGroup(keyIds[row]);
         }
+    }
+
+    private static Vector[] appendVector(Vector[] vectors, Vector last) {
+        Vector[] extended = Arrays.copyOf(vectors, vectors.length + 1);
+        extended[vectors.length] = last;
+        return extended;
     }
 }

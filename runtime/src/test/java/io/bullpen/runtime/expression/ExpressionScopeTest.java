@@ -15,6 +15,7 @@ import io.bullpen.reference.expression.Interpreter;
 import io.bullpen.runtime.ColumnReader;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,13 @@ class ExpressionScopeTest {
         var evaluators = REFERENCE.bindExpressions(predicates);
         for (int batch = 0; batch < 30; batch++) {
             Object[][] rows = sendRandomBatch(random, generator);
+            if (batch % 6 == 0) {
+                rows = Arrays.stream(rows)
+                        .limit(10)
+                        .flatMap(row -> Collections.nCopies(random.nextInt(1, 80), row).stream())
+                        .toArray(Object[][]::new);
+                fixture.sendBatch(rows);
+            }
             for (int i = 0; i < selectors.size(); i++) {
                 outcomes.clear();
                 RowSelector.Selection selection = selectors.get(i).selectRows(rows.length);

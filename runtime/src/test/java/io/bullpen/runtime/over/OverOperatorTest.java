@@ -58,7 +58,14 @@ class OverOperatorTest {
     @Test
     void matchesNaiveFramesAcrossRestoresAndPlanChanges() {
         for (int seed = 0; seed < 250; seed++) {
-            new Scenario(seed).runSteps();
+            new Scenario(seed, false).runSteps();
+        }
+    }
+
+    @Test
+    void matchesNaiveFramesOnLongRuns() {
+        for (int seed = 0; seed < 40; seed++) {
+            new Scenario(seed, true).runSteps();
         }
     }
 
@@ -220,6 +227,7 @@ class OverOperatorTest {
     /** Random steps, between which calls come and go and the keys move to another number of tasks. */
     private static final class Scenario {
         private final int seed;
+        private final boolean longRuns;
         private final Random random;
         private final Set<StartedCall> calls = new LinkedHashSet<>();
         private final Map<String, List<Map<String, Object>>> rowsByKey = new HashMap<>();
@@ -228,7 +236,8 @@ class OverOperatorTest {
         private double nullProbability;
         private double extremeProbability;
 
-        Scenario(int seed) {
+        Scenario(int seed, boolean longRuns) {
+            this.longRuns = longRuns;
             this.seed = seed;
             random = new Random(Hashing.mixWord(seed));
         }
@@ -249,7 +258,7 @@ class OverOperatorTest {
         }
 
         private void runStep(int taskIndex) {
-            List<String> keys = Arrays.asList(null, "a", "b", "c");
+            List<String> keys = Arrays.asList(longRuns ? "d" : null, "a", "b", "c");
             Collections.shuffle(keys, random);
             List<Map<String, Object>> input = new ArrayList<>();
             List<List<Object>> expected = new ArrayList<>();
@@ -258,7 +267,7 @@ class OverOperatorTest {
                     List<Map<String, Object>> keyRows = rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
                     int first = keyRows.size();
                     Stream.generate(() -> drawRow(key))
-                            .limit(random.nextInt(random.nextInt(6) == 0 ? 30 : 3))
+                            .limit(longRuns ? random.nextInt(80) : random.nextInt(random.nextInt(6) == 0 ? 30 : 3))
                             .forEach(keyRows::add);
                     input.addAll(keyRows.subList(first, keyRows.size()));
                     IntStream.range(first, keyRows.size())

@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WindowOperatorsTest {
     private static final long PANE = 10;
@@ -110,6 +111,38 @@ class WindowOperatorsTest {
             harness.feedRows(rows);
             rows.sort(Comparator.comparing(WindowOperatorsTest::getPosition));
             assertSameRows(finishAt(harness, CENTURY_NANOS), WindowOracle.computeResults(plan, rows));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {PANE / 2, PANE, 4 * PANE})
+    void equalsOracleWhenLongRunsAreReducedToPartials(long stepNanos) {
+        List<AggregateCall> calls = Stream.of(
+                        AggregateFunction.COUNT,
+                        AggregateFunction.AVG,
+                        AggregateFunction.MIN,
+                        AggregateFunction.MAX,
+                        AggregateFunction.FIRST_VALUE,
+                        AggregateFunction.LAST_VALUE)
+                .map(function -> createCall(function, QUANTITY))
+                .toList();
+        PhysicalOperator.WindowMerge plan = createPlan(TUMBLE, List.of(SYMBOL), calls);
+        for (double extremeProbability : new double[] {0, 0.2}) {
+            List<Map<String, Object>> rows = new ArrayList<>();
+            for (int i = 0; i < 4000; i++) {
+                Map<String, Object> row = createRow(i * stepNanos / 4000, WindowPipeline.SHARD, 0L);
+                row.put(SYMBOL.name(), "key" + random.nextInt(5));
+                row.put(QUANTITY.name(), RandomValues.drawValue(random, SqlType.BIGINT, extremeProbability));
+                rows.add(row);
+            }
+            List<List<Object>> expected = WindowOracle.computeResults(plan, rows);
+            for (PhysicalOperator.WindowMerge variant : List.of(plan.withOrderedInput(), plan)) {
+                rows.sort(Comparator.comparing(row -> (String) row.get(SYMBOL.name())));
+                var harness = createHarness(variant);
+                harness.feedRows(rows);
+                assertSameRows(finishAt(harness, CENTURY_NANOS), expected);
+                Collections.shuffle(rows, random);
+            }
         }
     }
 

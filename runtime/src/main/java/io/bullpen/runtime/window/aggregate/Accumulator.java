@@ -3,6 +3,7 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.Runs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ interface Accumulator {
     /** Adds whatever the word update has not added of a batch of partials. */
     default void addPartials(Vector[] partials, int[] groups, int rowCount) {
         addValues(partials, groups, rowCount);
+    }
+
+    /**
+     * Writes the state of each run of the plain {@code inputs} to {@code partials}, which are empty. Returns false if the
+     * values must be added one by one.
+     */
+    default boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
+        return false;
     }
 
     /** Writes the state of {@code groups} to {@code partials}, which are empty. */

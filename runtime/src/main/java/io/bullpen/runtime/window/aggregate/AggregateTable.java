@@ -5,6 +5,7 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Runs;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,12 +31,14 @@ public final class AggregateTable {
 
     /** Binds the arguments of the calls. */
     public Input bindValues(InputBinder binder) {
-        return bindInput(InputKind.VALUES, binder);
+        return new ValueInput(store, accumulators, binder);
     }
 
     /** Binds the partial columns of the calls. */
     public Input bindPartials(InputBinder binder) {
-        return bindInput(InputKind.PARTIALS, binder);
+        BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, accumulators);
+        BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
+        return (groups, rowCount) -> adder.addBatch(columns.readVectors(), groups, rowCount);
     }
 
     public int allocateGroup() {
@@ -123,12 +126,6 @@ public final class AggregateTable {
                         .sum();
     }
 
-    private Input bindInput(InputKind kind, InputBinder binder) {
-        BatchAdder adder = new BatchAdder(store, kind, accumulators);
-        BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
-        return (groups, rowCount) -> adder.addBatch(columns.readVectors(), groups, rowCount);
-    }
-
     private Merger createMerger(Scope scope) {
         List<SharedAccumulator> members = accumulators.stream()
                 .filter(shared -> scope.includes(shared.accumulator()))
@@ -149,6 +146,12 @@ public final class AggregateTable {
     public interface Input {
         /** Adds row i of the current batch to {@code groups[i]}. */
         void addBatch(int[] groups, int rowCount);
+
+        /** Adds run i of the current batch to {@code groups[i]}. May overwrite an element of {@code groups} per row. */
+        default void addRuns(int[] groups, Runs runs) {
+            runs.expandToRows(groups);
+            addBatch(groups, runs.getRowCount());
+        }
     }
 
     /** A part of the state of a group. */

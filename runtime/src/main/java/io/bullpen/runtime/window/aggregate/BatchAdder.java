@@ -2,6 +2,7 @@ package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
 import java.util.Arrays;
 import java.util.List;
@@ -74,13 +75,30 @@ final class BatchAdder {
         }
     }
 
+    /** Writes the state of each run of {@code vectors} to the targets' partials, or returns false if one cannot. */
+    boolean tryReduceRuns(Vector[] vectors, Runs runs) {
+        for (Vector vector : vectors) {
+            if (!vector.isPlain()) {
+                return false;
+            }
+        }
+        for (Member member : members) {
+            if (!member.shared.tryReduceRuns(member.selectInputs(vectors), runs)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** An accumulator and the indexes of its inputs among {@code columns}. */
     private final class Member {
+        private final SharedAccumulator shared;
         private final Accumulator accumulator;
         private final int[] columnIndexes;
         private final Vector[] inputs;
 
         Member(SharedAccumulator shared) {
+            this.shared = shared;
             accumulator = shared.accumulator();
             columnIndexes =
                     shared.listInputs(kind).stream().mapToInt(columns::indexOf).toArray();
@@ -94,13 +112,17 @@ final class BatchAdder {
         }
 
         void addRemainder(Vector[] vectors, int[] groups, int rowCount) {
+            switch (kind) {
+                case VALUES -> accumulator.addValues(selectInputs(vectors), groups, rowCount);
+                case PARTIALS -> accumulator.addPartials(selectInputs(vectors), groups, rowCount);
+            }
+        }
+
+        Vector[] selectInputs(Vector[] vectors) {
             for (int i = 0; i < inputs.length; i++) {
                 inputs[i] = vectors[columnIndexes[i]];
             }
-            switch (kind) {
-                case VALUES -> accumulator.addValues(inputs, groups, rowCount);
-                case PARTIALS -> accumulator.addPartials(inputs, groups, rowCount);
-            }
+            return inputs;
         }
     }
 

@@ -4,6 +4,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.Runs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,15 @@ final class CountAccumulator implements Accumulator {
 
     void addCount(long[] state, int index, long count) {
         state[index] += count;
+    }
+
+    @Override
+    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
+        int[] starts = runs.getStarts();
+        for (int run = 0; run < runs.getCount(); run++) {
+            partials[0].getWords()[run] = (long) starts[run + 1] - starts[run];
+        }
+        return true;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.Runs;
 
 /** MIN or MAX. A value of a single word starts as the identity, so its update has no branch. */
 final class ExtremeAccumulator extends SelectingAccumulator {
@@ -41,6 +42,21 @@ final class ExtremeAccumulator extends SelectingAccumulator {
     }
 
     @Override
+    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
+        if (!value.isSingleWord() || argument.type().kind() == TypeKind.DOUBLE) {
+            return false;
+        }
+        // The complement reverses the order, so one loop serves both functions.
+        long orderMask = minimum ? -1 : 0;
+        int[] starts = runs.getStarts();
+        for (int run = 0; run < runs.getCount(); run++) {
+            partials[0].getWords()[run] =
+                    findMaximum(inputs[0].getWords(), orderMask, starts[run], starts[run + 1]) ^ orderMask;
+        }
+        return true;
+    }
+
+    @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
         return !store.isPresent(presence, group) || (minimum ? -1L : 1L) * value.compareRow(inputs[0], row, group) > 0;
     }
@@ -51,5 +67,13 @@ final class ExtremeAccumulator extends SelectingAccumulator {
             return Double.doubleToRawLongBits(minimum ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
         }
         return minimum ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+
+    private static long findMaximum(long[] words, long orderMask, int start, int end) {
+        long maximum = Long.MIN_VALUE;
+        for (int row = start; row < end; row++) {
+            maximum = Math.max(maximum, words[row] ^ orderMask);
+        }
+        return maximum;
     }
 }

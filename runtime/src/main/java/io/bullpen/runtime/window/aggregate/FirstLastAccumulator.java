@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.Runs;
 import java.util.List;
 
 /** FIRST_VALUE or LAST_VALUE of input in any order. The value's time and sequence follow it, XOR {@code orderMask}. */
@@ -46,6 +47,18 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     }
 
     @Override
+    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
+        int[] starts = runs.getStarts();
+        for (int run = 0; run < runs.getCount(); run++) {
+            int row = findSelectedRow(inputs[1].getWords(), inputs[2].getWords(), starts[run], starts[run + 1]);
+            for (int column = 0; column < partials.length; column++) {
+                partials[column].getWords()[run] = inputs[column].getWords()[row];
+            }
+        }
+        return value.isSingleWord();
+    }
+
+    @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
         return selectPosition(
                 store.getWords(),
@@ -69,6 +82,17 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     static void fillPositions(Vector[] partials, int rowCount, Position position) {
         partials[1].fillRows(rowCount, position.timeNanos());
         partials[2].fillRows(rowCount, position.sequence());
+    }
+
+    private int findSelectedRow(long[] times, long[] sequences, int start, int end) {
+        int selected = start;
+        for (int row = start + 1; row < end; row++) {
+            long[] words = times[row] == times[selected] ? sequences : times;
+            if ((words[row] ^ orderMask) > (words[selected] ^ orderMask)) {
+                selected = row;
+            }
+        }
+        return selected;
     }
 
     /** Stores the position and returns true if it is above the one at {@code index}. */

@@ -5,6 +5,8 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.Runs;
+import io.bullpen.runtime.expression.MagnitudeBounds;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -17,6 +19,8 @@ import java.util.function.IntToLongFunction;
  * <p>The partial is {@code #sum + #carry * 2^128}. Only an argument beyond 64 bits has the second column.
  */
 final class IntegerSumAccumulator implements Accumulator {
+    private static final double MAX_RUN_SUM = 0x1p62;
+
     private final Expression argument;
     private final GroupStore store;
     private final PresenceBit presence;
@@ -87,6 +91,22 @@ final class IntegerSumAccumulator implements Accumulator {
                 }
             }
         }
+    }
+
+    @Override
+    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
+        long[] words = inputs[0].getWords();
+        if (MagnitudeBounds.computeIntegerBound(words, runs.getRowCount()) * runs.getRowCount() > MAX_RUN_SUM) {
+            return false;
+        }
+        int[] starts = runs.getStarts();
+        for (int run = 0; run < runs.getCount(); run++) {
+            partials[0].getWords()[run] = sumWords(words, starts[run], starts[run + 1]);
+        }
+        if (partials.length > 1) {
+            partials[1].fillRows(runs.getCount(), 0);
+        }
+        return true;
     }
 
     @Override
@@ -178,5 +198,13 @@ final class IntegerSumAccumulator implements Accumulator {
     private static boolean overflowsLong(long left, long right) {
         long sum = left + right;
         return ((left ^ sum) & (right ^ sum)) < 0;
+    }
+
+    private static long sumWords(long[] words, int start, int end) {
+        long sum = 0;
+        for (int row = start; row < end; row++) {
+            sum += words[row];
+        }
+        return sum;
     }
 }

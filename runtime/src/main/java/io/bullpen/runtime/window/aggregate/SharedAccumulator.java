@@ -5,6 +5,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.Runs;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,10 +54,19 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
     }
 
     Vector[] computePartials(int[] groups, int rowCount) {
+        resetPartials(rowCount);
+        accumulator.writePartials(groups, rowCount, partials);
+        return partials;
+    }
+
+    boolean tryReduceRuns(Vector[] inputs, Runs runs) {
+        resetPartials(runs.getCount());
+        return accumulator.tryReduceRuns(inputs, runs, partials);
+    }
+
+    private void resetPartials(int rowCount) {
         for (Vector partial : partials) {
             resetVector(partial, rowCount);
         }
-        accumulator.writePartials(groups, rowCount, partials);
-        return partials;
     }
 }
