@@ -1,6 +1,7 @@
 package io.bullpen.formats;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.JsonScanner.Token;
 import java.time.Duration;
@@ -12,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class JsonFieldReader {
     private static final long END_OF_1970_NANOS = Duration.ofDays(365).toNanos();
 
-    final PendingStrings strings = new PendingStrings();
+    private final @Nullable PendingStrings strings;
 
     private final ColumnDomain domain;
     private final boolean unitDeclared;
     private final TimestampParser timestamps = new TimestampParser();
 
     JsonFieldReader(Column column, @Nullable Long timestampUnitNanos) {
+        strings = column.type().kind() == TypeKind.VARCHAR ? new PendingStrings() : null;
         unitDeclared = timestampUnitNanos != null;
         domain = new ColumnDomain(
                 column, Objects.requireNonNullElse(timestampUnitNanos, ColumnDomain.getResolutionNanos(column.type())));
@@ -28,8 +30,9 @@ final class JsonFieldReader {
         return domain.column;
     }
 
-    /** Stores the value that {@code scanner} has just read. */
-    void storeValue(Token token, JsonScanner scanner, Vector target, int row) throws InvalidRecordException {
+    /** Stores the value that {@code scanner} has just read from the record at {@code valueIndex}. */
+    void storeValue(Token token, JsonScanner scanner, Vector target, int row, int valueIndex)
+            throws InvalidRecordException {
         if (domain.nullable) {
             target.setMark(row, token == Token.NULL ? Vector.NULL : Vector.PRESENT);
             if (token == Token.NULL) {
@@ -45,7 +48,8 @@ final class JsonFieldReader {
             case VARCHAR -> {
                 checkToken(token == Token.STRING, token);
                 // An escape may denote an unpaired surrogate, which is valid JSON, but which this rejects.
-                strings.storeString(scanner.getTextBytes(), scanner.getTextStart(), scanner.getTextEnd(), target, row);
+                Objects.requireNonNull(strings)
+                        .setString(valueIndex, scanner.getTextBytes(), scanner.getTextStart(), scanner.getTextEnd());
             }
             case INT, BIGINT, INTERVAL ->
                 words[row] = domain.checkRange(getNumber(token, scanner).toLong(scanner.getTextBytes()));
@@ -54,6 +58,13 @@ final class JsonFieldReader {
                         ColumnDomain.convertDouble(getNumber(token, scanner).toDouble(scanner.getTextBytes()));
             case DECIMAL -> getNumber(token, scanner).storeDecimal(scanner.getTextBytes(), domain, target, row);
             case TIMESTAMP -> words[row] = readTimestamp(token, scanner);
+        }
+    }
+
+    /** Completes the rows of the last {@code count} records. */
+    void finishRows(Vector target, int firstRow, int count) {
+        if (strings != null) {
+            strings.writeCodes(target, firstRow, count);
         }
     }
 

@@ -2,6 +2,7 @@ package io.bullpen.formats;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
@@ -10,7 +11,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a JSON object by matching its members to columns. */
-final class JsonRowDecoder implements RowDecoder {
+final class JsonRowDecoder extends RowDecoder {
     private static final int NO_COLUMN = -1;
 
     /** After each column, this many successive members have their own prediction. All but the last are unknown. */
@@ -32,6 +33,7 @@ final class JsonRowDecoder implements RowDecoder {
 
     private final byte[] outcomes;
     private final String[] failures;
+    private int valueIndex;
 
     JsonRowDecoder(StreamTable table) {
         int columnCount = table.columns().size();
@@ -54,7 +56,18 @@ final class JsonRowDecoder implements RowDecoder {
     }
 
     @Override
-    public @Nullable String stageRow(byte[] source, int offset, int length, Vector[] columns, int row) {
+    public void decodeRows(RecordValues values, Vector[] columns, int firstRow) {
+        for (int i = 0; i < values.getCount(); i++) {
+            valueIndex = i;
+            problems[i] =
+                    readRecord(values.getArray(), values.getOffset(i), values.getLength(i), columns, firstRow + i);
+        }
+        for (int i = 0; i < readers.length; i++) {
+            readers[i].finishRows(columns[i], firstRow, values.getCount());
+        }
+    }
+
+    private @Nullable String readRecord(byte[] source, int offset, int length, Vector[] columns, int row) {
         Arrays.fill(outcomes, MISSING);
         try {
             scanner.openRecord(source, offset, length);
@@ -64,13 +77,6 @@ final class JsonRowDecoder implements RowDecoder {
             return e.getMessage();
         }
         return checkOutcomes(columns, row);
-    }
-
-    @Override
-    public void finishRows() {
-        for (JsonFieldReader reader : readers) {
-            reader.strings.finishRows();
-        }
     }
 
     private void readMembers(byte[] source, int end, Vector[] columns, int row) throws InvalidRecordException {
@@ -100,7 +106,7 @@ final class JsonRowDecoder implements RowDecoder {
     private void storeMember(JsonScanner.Token token, int columnIndex, Vector[] columns, int row) {
         for (int i = columnIndex; i != NO_COLUMN; i = nextColumnWithName[i]) {
             try {
-                readers[i].storeValue(token, scanner, columns[i], row);
+                readers[i].storeValue(token, scanner, columns[i], row, valueIndex);
                 outcomes[i] = STORED;
             } catch (InvalidRecordException e) {
                 outcomes[i] = INVALID;

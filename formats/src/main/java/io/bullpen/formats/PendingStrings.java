@@ -3,78 +3,110 @@ package io.bullpen.formats;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Hashing;
-import io.bullpen.data.SqlType;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
+import java.util.Arrays;
 
 /**
- * Stores the strings of one source column. A lookup in a large dictionary is a chain of cache misses, so those strings
- * are collected and looked up together. Until {@link #finishRows}, the words of their rows are unspecified.
+ * Collects one column's strings from the current {@link RecordValues}, and looks them up together, in short loops whose
+ * cache misses overlap.
  */
 final class PendingStrings {
-    static final int MIN_LARGE_DICTIONARY_SIZE = 512;
+    /** Marks a key that holds an offset in {@link #bytes} and a length. It is never cached. */
+    private static final long LONG_STRING_FLAG = Long.MIN_VALUE;
 
-    private static final int CAPACITY = 256;
+    private static final int MIN_PREFETCHED_DICTIONARY_SIZE = 512;
 
+    private final ShortStringCache cache = new ShortStringCache();
     private final ByteWriter bytes = new ByteWriter();
-    private final int[] offsets = new int[CAPACITY + 1];
-    private final long[] hashes = new long[CAPACITY];
-    private final int[] rows = new int[CAPACITY];
-    private final int[] scratch = new int[2 * CAPACITY];
-    private Vector target = new Vector(SqlType.VARCHAR);
-    private int count;
 
-    /** Validates the UTF-8 text in {@code [start, end)}, and makes it the value of {@code row}. */
-    void storeString(byte[] source, int start, int end, Vector column, int row) throws InvalidRecordException {
-        long hash = validateAndHash(source, start, end);
-        StringDictionary dictionary = column.getDictionary();
-        if (dictionary.size() < MIN_LARGE_DICTIONARY_SIZE) {
-            column.getWords()[row] = dictionary.intern(source, start, end - start, hash);
-            return;
-        }
-        if (count == CAPACITY || !column.equals(target)) {
-            finishRows();
-            target = column;
-        }
-        appendBytes(source, start, end - start);
-        hashes[count] = hash;
-        rows[count++] = row;
-        offsets[count] = bytes.getLength();
-    }
+    /** The head and the key of each value's string, as {@link ShortStringCache} defines them. */
+    private final long[] heads = new long[RecordValues.CAPACITY];
 
-    /** Writes the codes in the order of the calls, so a row that was decoded again keeps its last value. */
-    void finishRows() {
-        if (count == 0) {
-            return;
-        }
-        StringDictionary dictionary = target.getDictionary();
-        dictionary.prefetchEntries(hashes, count, scratch);
-        for (int i = 0; i < count; i++) {
-            target.getWords()[rows[i]] =
-                    dictionary.intern(bytes.getArray(), offsets[i], offsets[i + 1] - offsets[i], hashes[i]);
-        }
-        bytes.setLength(0);
-        count = 0;
-    }
+    private final long[] keys = new long[RecordValues.CAPACITY];
 
-    private void appendBytes(byte[] source, int start, int length) {
-        if (length < Long.BYTES) {
-            bytes.writeLong(ByteReader.getPartialLong(source, start, length));
-            bytes.setLength(offsets[count] + length);
-        } else {
-            bytes.writeBytes(source, start, length);
-        }
-    }
+    private final int[] misses = new int[RecordValues.CAPACITY];
+    private final long[] missHashes = new long[RecordValues.CAPACITY];
+    private final int[] scratch = new int[2 * RecordValues.CAPACITY];
+    private final byte[] shortString = new byte[2 * Long.BYTES];
 
-    private static long validateAndHash(byte[] source, int start, int end) throws InvalidRecordException {
+    /** Validates the UTF-8 text in {@code [start, end)}, and makes it the string of the value at {@code index}. */
+    void setString(int index, byte[] source, int start, int end) throws InvalidRecordException {
         int length = end - start;
-        if (length < Long.BYTES) {
-            long word = ByteReader.getPartialLong(source, start, length);
-            if ((word & Utf8.HIGH_BITS) == 0) {
-                return Hashing.finishHash(0, word, length);
+        if (length > ShortStringCache.MAX_LENGTH) {
+            setLongString(index, source, start, length);
+            return;
+        }
+        long head = length < Long.BYTES ? 0 : ByteReader.getLong(source, start);
+        int tailLength = length & (Long.BYTES - 1);
+        long tailBytes = ByteReader.getPartialLong(source, end - tailLength, tailLength);
+        if (((head | tailBytes) & Utf8.HIGH_BITS) != 0) {
+            Utf8.checkBytes(source, start, end);
+        }
+        heads[index] = head;
+        keys[index] = ShortStringCache.toKey(tailBytes, length);
+    }
+
+    /** Writes the codes of the first {@code count} values from {@code firstRow} on, and forgets their strings. */
+    void writeCodes(Vector column, int firstRow, int count) {
+        StringDictionary dictionary = column.getDictionary();
+        long[] codes = column.getWords();
+        cache.useDictionary(dictionary);
+        int missCount = cache.findCodes(heads, keys, count, codes, firstRow, misses);
+        hashMisses(missCount);
+        if (dictionary.size() >= MIN_PREFETCHED_DICTIONARY_SIZE) {
+            dictionary.prefetchEntries(missHashes, missCount, scratch);
+        }
+        internMisses(missCount, dictionary, codes, firstRow);
+        Arrays.fill(keys, 0, count, ShortStringCache.ABSENT);
+        Arrays.fill(heads, 0, count, 0);
+        bytes.setLength(0);
+    }
+
+    private void setLongString(int index, byte[] source, int start, int length) throws InvalidRecordException {
+        Utf8.checkBytes(source, start, start + length);
+        keys[index] = LONG_STRING_FLAG | ((long) length << Integer.SIZE) | bytes.getLength();
+        bytes.writeBytes(source, start, length);
+    }
+
+    private void hashMisses(int missCount) {
+        for (int i = 0; i < missCount; i++) {
+            long key = keys[misses[i]];
+            if (key != ShortStringCache.ABSENT) {
+                missHashes[i] = Hashing.hashBytes(loadBytes(misses[i]), getOffset(key), getLength(key));
             }
         }
-        Utf8.checkBytes(source, start, end);
-        return Hashing.hashBytes(source, start, length);
+    }
+
+    private void internMisses(int missCount, StringDictionary dictionary, long[] codes, int firstRow) {
+        for (int i = 0; i < missCount; i++) {
+            long key = keys[misses[i]];
+            int code = key == ShortStringCache.ABSENT
+                    ? 0
+                    : dictionary.intern(loadBytes(misses[i]), getOffset(key), getLength(key), missHashes[i]);
+            codes[firstRow + misses[i]] = code;
+            if (key >= 0) {
+                cache.putCode(heads[misses[i]], key, code);
+            }
+        }
+    }
+
+    /** Returns an array that holds the string of the value at {@code index}, until the next call. */
+    private byte[] loadBytes(int index) {
+        if (keys[index] < 0) {
+            return bytes.getArray();
+        }
+        ByteWriter.putLong(shortString, 0, heads[index]);
+        ByteWriter.putLong(shortString, getLength(keys[index]) & Long.BYTES, keys[index]);
+        return shortString;
+    }
+
+    private static int getOffset(long key) {
+        return key > 0 ? 0 : (int) key;
+    }
+
+    private static int getLength(long key) {
+        return key > 0 ? ShortStringCache.getLength(key) : (int) ((key & ~LONG_STRING_FLAG) >>> Integer.SIZE);
     }
 }

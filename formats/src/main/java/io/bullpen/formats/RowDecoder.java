@@ -1,12 +1,18 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the record values of a stream into vectors. An instance belongs to one thread. */
-public interface RowDecoder {
-    static RowDecoder create(StreamTable table) {
+/** Decodes the record values of a stream into vectors. It never throws on bad input, and belongs to one thread. */
+public abstract sealed class RowDecoder permits AvroRowDecoder, JsonRowDecoder {
+    /** Why each of the current values is invalid, or null. */
+    final @Nullable String[] problems = new String[RecordValues.CAPACITY];
+
+    private final RecordValues singleValue = new RecordValues();
+
+    public static RowDecoder create(StreamTable table) {
         return switch (table.format()) {
             case AVRO -> new AvroRowDecoder(table.columns());
             case JSON -> new JsonRowDecoder(table);
@@ -14,23 +20,23 @@ public interface RowDecoder {
     }
 
     /**
-     * Decodes one record into {@code row}, replacing whatever an earlier call left there. Never throws on bad input.
+     * Decodes {@code values}, of which none is null, into the rows from {@code firstRow} on, replacing whatever an
+     * earlier call left there. The row of a value with a {@link #getProblem problem} has unspecified contents.
      *
-     * @param columns one vector per table column, with capacity for {@code row}
-     * @return null on success; otherwise why the record is invalid, in which case the row's contents are unspecified
+     * @param columns one vector per table column, with capacity for those rows
      */
-    default @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
-        String problem = stageRow(source, offset, length, columns, row);
-        finishRows();
-        return problem;
+    public abstract void decodeRows(RecordValues values, Vector[] columns, int firstRow);
+
+    /** Returns why the value at {@code index} of the last call is invalid, or null if it is valid. */
+    public final @Nullable String getProblem(int index) {
+        return problems[index];
     }
 
-    /**
-     * Is {@link #decodeRow} for one of many records. Until {@link #finishRows}, the row's strings are unspecified and the
-     * caller must not reset {@code columns}.
-     */
-    @Nullable
-    String stageRow(byte[] source, int offset, int length, Vector[] columns, int row);
-
-    void finishRows();
+    /** Is {@link #decodeRows} for one value, and returns its problem. */
+    public final @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
+        singleValue.reset(source);
+        singleValue.addValue(offset, length);
+        decodeRows(singleValue, columns, row);
+        return getProblem(0);
+    }
 }

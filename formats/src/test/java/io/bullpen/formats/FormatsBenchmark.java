@@ -2,6 +2,7 @@ package io.bullpen.formats;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.DataFormat;
@@ -46,15 +47,18 @@ final class FormatsBenchmark {
         }
         Vector[] vectors = RandomRows.createVectors(COLUMNS, ROW_COUNT);
         RowDecoder decoder = RowDecoder.create(RandomRows.createTable(COLUMNS, format, null));
+        RecordValues values = new RecordValues();
         printTime(format + " decode", () -> {
-            for (int row = 0; row < ROW_COUNT; row++) {
-                String failure = decoder.stageRow(
-                        records.getArray(), offsets[row], offsets[row + 1] - offsets[row], vectors, row);
-                if (failure != null) {
-                    throw new IllegalStateException(failure);
+            for (int firstRow = 0; firstRow < ROW_COUNT; firstRow += RecordValues.CAPACITY) {
+                values.reset(records.getArray());
+                for (int row = firstRow; row < firstRow + RecordValues.CAPACITY; row++) {
+                    values.addValue(offsets[row], offsets[row + 1] - offsets[row]);
+                }
+                decoder.decodeRows(values, vectors, firstRow);
+                if (decoder.getProblem(0) != null) {
+                    throw new IllegalStateException(decoder.getProblem(0));
                 }
             }
-            decoder.finishRows();
         });
 
         RowEncoder encoder = RowEncoder.create(format, RESULT_COLUMNS, List.of(SqlType.VARCHAR));

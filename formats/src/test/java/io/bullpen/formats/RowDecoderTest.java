@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
@@ -17,7 +19,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -110,23 +113,38 @@ class RowDecoderTest {
 
     @ParameterizedTest
     @EnumSource
-    void completesStagedStringsOfOverwrittenRowsAndSeveralBatches(DataFormat format) {
-        List<Column> columns = List.of(new Column("s", SqlType.VARCHAR, true));
-        RowDecoder decoder = RowDecoder.create(RandomRows.createTable(columns, format, null));
-        int rowCount = 4 * PendingStrings.MIN_LARGE_DICTIONARY_SIZE;
-        Vector[][] batches = {RandomRows.createVectors(columns, rowCount), RandomRows.createVectors(columns, rowCount)};
-        Object[] expected = new Object[2 * rowCount];
-        Random random = new Random(1);
-        for (int index = 0; index < expected.length; index += random.nextInt(2)) {
-            expected[index] = random.nextInt(5) == 0 ? null : "é".repeat(random.nextInt(6)) + random.nextInt(300);
-            byte[] record = RowFormats.encodeRow(new Object[] {expected[index]}, columns, format);
-            assertThat(decoder.stageRow(record, 0, record.length, batches[index / rowCount], index % rowCount))
-                    .isNull();
+    void matchesLibrariesWhenValidAndMutatedRecordsAreDecodedTogether(DataFormat format) {
+        for (int seed = 0; seed < 100; seed++) {
+            RandomRows rows = new RandomRows(seed);
+            Comparison comparison = new Comparison(RandomRows.createTable(rows.columns, format, null));
+            for (int i = 0; i < 3; i++) {
+                comparison.compareManyRecords(() -> {
+                    byte[] record = RowFormats.encodeRow(rows.drawRow(), rows.columns, format);
+                    return rows.random.nextInt(4) == 0 ? mutateRecord(record, rows.random) : record;
+                });
+            }
         }
-        decoder.finishRows();
-        assertThat(IntStream.range(0, expected.length)
-                        .mapToObj(index -> batches[index / rowCount][0].getObject(index % rowCount)))
-                .containsExactly(expected);
+    }
+
+    /** Strings over three characters, one of them NUL, differ in few bits. Later rounds have longer strings. */
+    @ParameterizedTest
+    @EnumSource
+    void distinguishesSimilarStringsWhileDictionariesGrowAndChange(DataFormat format) {
+        List<Column> columns = List.of(new Column("s", SqlType.VARCHAR, true));
+        Comparison comparison = new Comparison(RandomRows.createTable(columns, format, null));
+        Random random = new Random(1);
+        for (int round = 0; round < 400; round++) {
+            int lengthBound = 5 + round % 200 / 12;
+            if (round == 5 || round == 200) {
+                comparison.vectors[0].setDictionary(new StringDictionary());
+            }
+            comparison.compareManyRecords(() -> {
+                StringBuilder text = new StringBuilder();
+                random.ints(random.nextInt(lengthBound), 0, 6).forEach(i -> text.append("\0\0\0\0aé".charAt(i)));
+                Object[] row = {random.nextInt(5) == 0 ? null : text.toString()};
+                return RowFormats.encodeRow(row, columns, format);
+            });
+        }
     }
 
     private static byte[] mutateRecord(byte[] record, Random random) {
@@ -141,7 +159,7 @@ class RowDecoderTest {
         return mutated.toSlice().copyBytes();
     }
 
-    /** Decodes every record into the same row, from between bytes that are not part of it. */
+    /** Decodes records into the same rows, from between bytes that are not part of them. */
     private static final class Comparison {
         private final Random random = new Random(1);
         private final StreamTable table;
@@ -151,7 +169,7 @@ class RowDecoderTest {
         Comparison(StreamTable table) {
             this.table = table;
             decoder = RowDecoder.create(table);
-            vectors = RandomRows.createVectors(table.columns(), 2);
+            vectors = RandomRows.createVectors(table.columns(), 1 + RecordValues.CAPACITY);
         }
 
         String compareDecoders(String record) {
@@ -163,14 +181,39 @@ class RowDecoderTest {
             Arrays.fill(padded, SYNTAX[random.nextInt(SYNTAX.length)]);
             System.arraycopy(record, 0, padded, 3, record.length);
             String failure = decoder.decodeRow(padded, 3, record.length, vectors, 1);
+            assertRow(record, 1, failure);
+            return failure;
+        }
+
+        void compareManyRecords(Supplier<byte[]> recordSource) {
+            List<byte[]> records = Stream.generate(recordSource)
+                    .limit(1 + random.nextInt(RecordValues.CAPACITY))
+                    .toList();
+            ByteWriter bytes = new ByteWriter();
+            records.forEach(record -> bytes.writeBytes(record, 0, record.length));
+            RecordValues values = new RecordValues();
+            values.reset(bytes.toSlice().copyBytes());
+            int offset = 0;
+            for (byte[] record : records) {
+                values.addValue(offset, record.length);
+                offset += record.length;
+            }
+            decoder.decodeRows(values, vectors, 1);
+            for (int i = 0; i < records.size(); i++) {
+                assertRow(records.get(i), 1 + i, decoder.getProblem(i));
+            }
+        }
+
+        private void assertRow(byte[] record, int row, String failure) {
             List<Object> actual = failure != null
                     ? List.of()
-                    : Arrays.stream(vectors).map(vector -> vector.getObject(1)).toList();
+                    : Arrays.stream(vectors)
+                            .map(vector -> vector.getObject(row))
+                            .toList();
             assertThat(actual)
                     .as(() -> table.columns() + " " + HexFormat.of().formatHex(record) + " "
                             + ByteSlice.of(record).decodeUtf8() + ": " + failure)
                     .isEqualTo(decodeWithLibrary(record));
-            return failure;
         }
 
         private List<Object> decodeWithLibrary(byte[] record) {

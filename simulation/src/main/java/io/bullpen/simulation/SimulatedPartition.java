@@ -2,6 +2,7 @@ package io.bullpen.simulation;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
@@ -141,6 +142,27 @@ final class SimulatedPartition {
         public int getValueLength() {
             ByteSlice value = getEntry().value();
             return value == null ? -1 : value.length();
+        }
+
+        @Override
+        public void peekValues(RecordValues values, int maxCount) {
+            List<Entry> upcoming = entries.subList(offset, endOffset).stream()
+                    .filter(Objects::nonNull)
+                    .limit(Math.min(maxCount, RecordValues.CAPACITY))
+                    .toList();
+            ByteWriter bytes = new ByteWriter();
+            int[] offsets = new int[upcoming.size()];
+            int[] lengths = new int[upcoming.size()];
+            for (int index = 0; index < upcoming.size(); index++) {
+                ByteSlice value = upcoming.get(index).value();
+                offsets[index] = bytes.getLength();
+                lengths[index] = value == null ? -1 : value.length();
+                if (value != null) {
+                    bytes.writeBytes(value.array(), value.offset(), value.length());
+                }
+            }
+            values.reset(bytes.getArray());
+            values.addValues(offsets, lengths, 0, upcoming.size());
         }
 
         @Override

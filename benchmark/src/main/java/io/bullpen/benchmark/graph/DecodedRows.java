@@ -4,6 +4,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
@@ -19,6 +20,7 @@ final class DecodedRows implements TaskGraph.SourceRows {
     private static final int CAPACITY = Vector.BATCH_CAPACITY;
 
     private final RowDecoder decoder;
+    private final RecordValues values = new RecordValues();
     private final List<SqlType> types;
     private final List<StringDictionary> dictionaries;
     private final List<Vector[]> batches = new ArrayList<>();
@@ -37,12 +39,17 @@ final class DecodedRows implements TaskGraph.SourceRows {
     void decodeRecords(int partition, ByteSlice records) {
         ByteReader source = new ByteReader(records);
         while (source.getRemaining() > 0) {
-            ByteReader keyAndValue = new ByteReader(source.readBytes(source.readInt()));
-            int keyLength = Math.max(0, (int) keyAndValue.readVarint());
-            keyAndValue.readBytes(keyLength);
-            decodeRow(partition, keyAndValue.readSlice());
+            int maxCount = Math.min(RecordValues.CAPACITY, CAPACITY - rowCount % CAPACITY);
+            values.reset(records.array());
+            while (source.getRemaining() > 0 && values.getCount() < maxCount) {
+                ByteReader keyAndValue = new ByteReader(source.readBytes(source.readInt()));
+                int keyLength = Math.max(0, (int) keyAndValue.readVarint());
+                keyAndValue.readBytes(keyLength);
+                ByteSlice value = keyAndValue.readSlice();
+                values.addValue(value.offset(), value.length());
+            }
+            decodeValues(partition);
         }
-        decoder.finishRows();
     }
 
     @Override
@@ -60,20 +67,25 @@ final class DecodedRows implements TaskGraph.SourceRows {
         return batches.get(loadedBatchCount - 1)[index];
     }
 
-    private void decodeRow(int partition, ByteSlice value) {
+    private void decodeValues(int partition) {
         if (rowCount == batches.size() * CAPACITY) {
             batches.add(types.stream().map(Vector::new).toArray(Vector[]::new));
         }
         Vector[] columns = batches.get(rowCount / CAPACITY);
-        int row = rowCount++ % CAPACITY;
+        int row = rowCount % CAPACITY;
         for (int i = 0; row == 0 && i < columns.length; i++) {
             columns[i].reset(CAPACITY);
             columns[i].setDictionary(dictionaries.get(i));
         }
-        String error = decoder.stageRow(value.array(), value.offset(), value.length(), columns, row);
-        if (error != null) {
-            throw new IllegalArgumentException("The stream does not have the columns of a generated trade: " + error);
+        decoder.decodeRows(values, columns, row);
+        for (int i = 0; i < values.getCount(); i++) {
+            String error = decoder.getProblem(i);
+            if (error != null) {
+                throw new IllegalArgumentException(
+                        "The stream does not have the columns of a generated trade: " + error);
+            }
+            columns[columns.length - 1].getWords()[row + i] = Position.toSequence(partition, nextOffset++);
         }
-        columns[columns.length - 1].getWords()[row] = Position.toSequence(partition, nextOffset++);
+        rowCount += values.getCount();
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.Vector;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.RowDecoder;
@@ -20,10 +21,12 @@ public final class RecordClassifier {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final RowDecoder decoder;
+    private final RecordValues values = new RecordValues();
     private final int timeColumnIndex;
     private final @Nullable SourcePartitioning partitioning;
     private final boolean usesLogTimestamp;
     private final long maxFutureSkewNanos;
+    private int firstDecodedRow;
     private long timeNanos;
     private long timeCapNanos = Long.MAX_VALUE;
     private String detail = "";
@@ -52,18 +55,24 @@ public final class RecordClassifier {
 
     /** Classifies the cursor's current record, and decodes its value into {@code row} of {@code columns}. */
     public Kind classifyRecord(int partition, RecordCursor record, Vector[] columns, int row) {
-        Kind kind = stageRecord(partition, record, columns, row);
-        finishRows();
-        return kind;
+        decodeRecords(record, 1, columns, row);
+        return classifyDecodedRecord(partition, record, columns, row);
     }
 
-    /** Completes the strings of the rows that {@link #stageRecord} has decoded. */
-    void finishRows() {
-        decoder.finishRows();
+    /**
+     * Decodes the cursor's current record and some of its successors, at most {@code maxCount} in all, into the rows from
+     * {@code firstRow} on. Returns their number.
+     */
+    int decodeRecords(RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+        record.peekValues(values, maxCount);
+        values.clearUnreadableValues(MAX_VALUE_BYTES);
+        decoder.decodeRows(values, columns, firstRow);
+        firstDecodedRow = firstRow;
+        return values.getCount();
     }
 
-    /** Is {@link #classifyRecord} with the contract of {@link RowDecoder#stageRow}. */
-    Kind stageRecord(int partition, RecordCursor record, Vector[] columns, int row) {
+    /** Classifies the cursor's current record, which the last {@link #decodeRecords} has put in {@code row}. */
+    Kind classifyDecodedRecord(int partition, RecordCursor record, Vector[] columns, int row) {
         if (record.getValueLength() < 0) {
             return classifyHeartbeat(record);
         }
@@ -72,8 +81,7 @@ public final class RecordClassifier {
                     Kind.INVALID_RECORD,
                     "the value has %d bytes; the limit is %d".formatted(record.getValueLength(), MAX_VALUE_BYTES));
         }
-        String problem = decoder.stageRow(
-                record.getValueArray(), record.getValueOffset(), record.getValueLength(), columns, row);
+        String problem = decoder.getProblem(row - firstDecodedRow);
         if (problem != null) {
             return rejectRecord(Kind.INVALID_RECORD, problem);
         }
@@ -81,7 +89,8 @@ public final class RecordClassifier {
         if (times.getMark(row) != Vector.PRESENT) {
             return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
         }
-        if (partitioning != null && computePartition(partitioning, columns, row) != partition) {
+        if (partitioning != null
+                && partitioning.computePartition(columns[partitioning.columnIndex()], row) != partition) {
             return rejectRecord(
                     Kind.WRONG_PARTITION, "the 'partitioned-by' column does not hash to partition " + partition);
         }
@@ -102,11 +111,6 @@ public final class RecordClassifier {
     /** Returns why the last record was rejected. */
     public String getDetail() {
         return detail;
-    }
-
-    private int computePartition(SourcePartitioning declared, Vector[] columns, int row) {
-        finishRows();
-        return declared.computePartition(columns[declared.columnIndex()], row);
     }
 
     private Kind classifyHeartbeat(RecordCursor record) {

@@ -58,13 +58,20 @@ final class RowBuffer implements AutoCloseable {
         openChunk.reset(chunkCapacity, openChunk);
     }
 
-    /** Returns the chunk into whose next row a record is decoded. */
+    /** Returns the chunk into whose free rows records are decoded. */
     RowChunk getOpenChunk() {
         return openChunk;
     }
 
-    /** Keeps the row that was last decoded. */
-    void acceptRow(long timeNanos, long sequence, int recordBytes) {
+    int getFreeRowCount() {
+        return chunkCapacity - openChunk.getRowCount();
+    }
+
+    /** Keeps a decoded {@code row} of the open chunk, and discards the decoded rows before it. */
+    void acceptRow(int row, long timeNanos, long sequence, int recordBytes) {
+        if (row != openChunk.getRowCount()) {
+            openChunk.moveRow(row);
+        }
         int extraWeight = recordBytes / BYTES_PER_WEIGHT;
         openChunk.acceptRow(timeNanos, sequence, fixedRowBytes + extraWeight * BYTES_PER_WEIGHT);
         weightSinceSample += 1 + extraWeight;

@@ -10,7 +10,7 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import java.util.stream.Stream;
 
-/** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no row is moved. */
+/** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no accepted row is moved. */
 public final class RowChunk {
     /** The table's columns, then the sequence. */
     private final Vector[] columns;
@@ -62,6 +62,14 @@ public final class RowChunk {
 
     public Position getPosition(int row) {
         return new Position(times.getWords()[row], sequences.getWords()[row]);
+    }
+
+    /** Copies a decoded row to index {@link #getRowCount}, because rows before it were not accepted. */
+    void moveRow(int row) {
+        for (Vector column : columns) {
+            column.setMark(rowCount, column.getMark(row));
+            column.setWide(rowCount, column.getHighWord(row), column.getWords()[row]);
+        }
     }
 
     /** Keeps the row that has been decoded at index {@link #getRowCount}. */

@@ -5,6 +5,7 @@ import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -36,6 +37,7 @@ final class SourceReader {
     private List<SourcePoint> knownAdvances = List.of();
     private long catalogVersion;
     private long heldVersion = -1;
+    private long maxFetchedTimeNanos;
     private boolean fetching;
     private @Nullable Runnable heldFetch;
 
@@ -199,18 +201,32 @@ final class SourceReader {
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched) {
         SourcePoint start = partition.getPoint();
-        Position restored = context.getCheckpoint().position();
-        long latenessNanos = stream.table().latenessNanos();
-        long maxTimeNanos = Long.MIN_VALUE;
-        long acceptedCount = 0;
-        long lateCount = 0;
-        long rejectedCount = 0;
+        maxFetchedTimeNanos = Long.MIN_VALUE;
         RecordCursor record = fetched.records();
         while (record.advance()) {
-            partition.applyAdvances(record.getOffset());
             RowChunk chunk = buffer.getOpenChunk();
-            RecordClassifier.Kind kind =
-                    classifier.stageRecord(partition.getIndex(), record, chunk.getColumns(), chunk.getRowCount());
+            int firstRow = chunk.getRowCount();
+            int count = classifier.decodeRecords(record, buffer.getFreeRowCount(), chunk.getColumns(), firstRow);
+            RecordCounts counts = consumeDecodedRecords(partition, record, chunk.getColumns(), firstRow, count);
+            partition.addCounts(counts);
+            context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
+        }
+        partition.finishFetch(start, maxFetchedTimeNanos, fetched);
+        sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
+    }
+
+    /** Classifies {@code count} records from the cursor's current one on, and leaves the cursor at the last of them. */
+    private RecordCounts consumeDecodedRecords(
+            SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int count) {
+        Position restored = context.getCheckpoint().position();
+        long latenessNanos = stream.table().latenessNanos();
+        int acceptedCount = 0;
+        int lateCount = 0;
+        int rejectedCount = 0;
+        int row = firstRow;
+        do {
+            partition.applyAdvances(record.getOffset());
+            RecordClassifier.Kind kind = classifier.classifyDecodedRecord(partition.getIndex(), record, columns, row);
             long timeNanos = classifier.getTimeNanos();
             if (kind == RecordClassifier.Kind.HEARTBEAT) {
                 partition.raiseWatermark(Math.min(timeNanos, classifier.getTimeCapNanos() - latenessNanos));
@@ -226,19 +242,14 @@ final class SourceReader {
                 long sequence = Position.toSequence(partition.getIndex(), record.getOffset());
                 if (!restored.isAbove(timeNanos, sequence)) {
                     if (sampler.countRow()) {
-                        classifier.finishRows();
-                        sampler.sampleRow(chunk.getColumns(), chunk.getRowCount(), sequence);
+                        sampler.sampleRow(columns, row, sequence);
                     }
-                    buffer.acceptRow(timeNanos, sequence, record.getValueLength());
-                    maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
+                    buffer.acceptRow(row, timeNanos, sequence, record.getValueLength());
+                    maxFetchedTimeNanos = Math.max(maxFetchedTimeNanos, timeNanos);
                 }
                 acceptedCount++;
             }
-        }
-        classifier.finishRows();
-        partition.addCounts(new RecordCounts(acceptedCount, lateCount, rejectedCount));
-        partition.finishFetch(start, maxTimeNanos, fetched);
-        sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
-        context.addToMetric(TaskMetric.ACCEPTED_RECORDS, acceptedCount);
+        } while (++row < firstRow + count && record.advance());
+        return new RecordCounts(acceptedCount, lateCount, rejectedCount);
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.environment.log;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.RecordValues;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over records in offset order. The bytes of a record are valid until the cursor advances. */
@@ -19,6 +20,15 @@ public interface RecordCursor {
 
     /** Returns -1 for a null value. */
     int getValueLength();
+
+    /**
+     * Makes {@code values} those of the current record and of any number of its successors, at most {@code maxCount} in
+     * all. Their bytes are valid until the cursor advances beyond them.
+     */
+    default void peekValues(RecordValues values, int maxCount) {
+        values.reset(getValueArray());
+        values.addValue(getValueOffset(), getValueLength());
+    }
 
     @Nullable
     ByteSlice getKey();

@@ -2,6 +2,7 @@ package io.bullpen.kafka.batch;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.Iterator;
 import java.util.List;
@@ -15,81 +16,75 @@ public final class BatchCursor implements RecordCursor {
     private final long startOffset;
     private final BatchDecompressor decompressor;
 
-    private byte[] array = ByteSlice.EMPTY.array();
-    private int batchEnd;
+    private final ParsedRecords records;
+
     private long baseOffset;
     private long baseTimestampMillis;
     private boolean logAppendTime;
 
-    private int index;
-    private int recordEnd;
-    private long offset;
-    private long timestampDeltaMillis;
-    private int keyOffset;
-    private int keyLength;
-    private int valueOffset;
-    private int valueLength;
+    /** The index of the current record in {@link #records}. */
+    private int current;
 
     /** Skips the records below {@code startOffset}, which a broker returns as part of the first batch. */
     public BatchCursor(List<IncomingBatch> batches, long startOffset, BatchDecompressor decompressor) {
         this.batches = batches.iterator();
         this.startOffset = startOffset;
         this.decompressor = decompressor;
+        records = new ParsedRecords(batches.isEmpty() ? 0 : RecordValues.CAPACITY);
     }
 
     @Override
     public boolean advance() {
-        do {
-            while (recordEnd >= batchEnd) {
-                if (!batches.hasNext()) {
-                    return false;
-                }
-                openBatch(batches.next());
-            }
-            readRecord();
-        } while (offset < startOffset);
-        return true;
+        return ++current < records.count || parseNextRecords();
     }
 
     @Override
     public long getOffset() {
-        return offset;
+        return baseOffset + records.offsetDeltas[current];
     }
 
     @Override
     public long getTimestampMillis() {
-        return logAppendTime ? baseTimestampMillis : baseTimestampMillis + timestampDeltaMillis;
+        return logAppendTime ? baseTimestampMillis : baseTimestampMillis + records.timestampDeltasMillis[current];
     }
 
     @Override
     public byte[] getValueArray() {
-        return array;
+        return records.array;
     }
 
     @Override
     public int getValueOffset() {
-        return valueOffset;
+        return records.valueOffsets[current];
     }
 
     @Override
     public int getValueLength() {
-        return valueLength;
+        return records.valueLengths[current];
+    }
+
+    @Override
+    public void peekValues(RecordValues values, int maxCount) {
+        values.reset(records.array);
+        values.addValues(
+                records.valueOffsets,
+                records.valueLengths,
+                current,
+                current + Math.min(maxCount, records.count - current));
     }
 
     @Override
     public @Nullable ByteSlice getKey() {
-        return keyLength < 0 ? null : new ByteSlice(array, keyOffset, keyLength);
+        return readField(records.openReader(records.bodyStarts[current]));
     }
 
     @Override
     public @Nullable ByteSlice findHeader(String name) {
-        int headersStart = valueOffset + Math.max(valueLength, 0);
-        ByteReader headers = new ByteReader(new ByteSlice(array, headersStart, recordEnd - headersStart));
+        ByteReader headers = records.openReader(getValueOffset() + Math.max(getValueLength(), 0));
         ByteSlice lastValue = null;
         for (int remaining = headers.readVarintAsInt(); remaining > 0; remaining--) {
             String headerName = headers.readString();
-            int length = headers.readVarintAsInt();
-            ByteSlice value = length < 0 ? null : headers.readBytes(length);
+            ByteSlice value = readField(headers);
             if (headerName.equals(name)) {
                 lastValue = value;
             }
@@ -97,41 +92,33 @@ public final class BatchCursor implements RecordCursor {
         return lastValue;
     }
 
+    private static @Nullable ByteSlice readField(ByteReader source) {
+        int length = source.readVarintAsInt();
+        return length < 0 ? null : source.readBytes(length);
+    }
+
+    /** Moves to the first record that is not yet parsed and not below the start offset, if there is one. */
+    private boolean parseNextRecords() {
+        do {
+            while (!records.parseRecords()) {
+                if (!batches.hasNext()) {
+                    return false;
+                }
+                openBatch(batches.next());
+            }
+            current = 0;
+            while (current < records.count && getOffset() < startOffset) {
+                current++;
+            }
+        } while (current == records.count);
+        return true;
+    }
+
     private void openBatch(IncomingBatch batch) {
         DefaultRecordBatch header = batch.header();
         baseOffset = header.baseOffset();
         logAppendTime = header.timestampType() == TimestampType.LOG_APPEND_TIME;
         baseTimestampMillis = logAppendTime ? header.maxTimestamp() : header.baseTimestamp();
-        ByteSlice records = decompressor.decompressRecords(batch);
-        array = records.array();
-        recordEnd = records.offset();
-        batchEnd = records.offset() + records.length();
-    }
-
-    private void readRecord() {
-        index = recordEnd;
-        int length = (int) readVarint();
-        recordEnd = index + length;
-        index++; // attributes
-        timestampDeltaMillis = readVarint();
-        offset = baseOffset + readVarint();
-        keyLength = (int) readVarint();
-        keyOffset = index;
-        index += Math.max(keyLength, 0);
-        valueLength = (int) readVarint();
-        valueOffset = index;
-    }
-
-    /** Checks no limit, unlike {@link ByteReader}: the broker validated the records, and the checksum covers them. */
-    private long readVarint() {
-        int next = index;
-        long last = array[next++];
-        long encoded = last & 0x7F;
-        for (int shift = 7; last < 0; shift += 7) {
-            last = array[next++];
-            encoded |= (last & 0x7F) << shift;
-        }
-        index = next;
-        return (encoded >>> 1) ^ -(encoded & 1);
+        records.openBatch(decompressor.decompressRecords(batch));
     }
 }
