@@ -8,7 +8,7 @@ tests compare them with the libraries on valid and mutated records.
 
 ## Measurements
 
-`FormatsBenchmark` (test classes of `formats`) decodes 262,144 trades with 40,000 Zipf symbols and encodes as many
+`FormatsBenchmark` (now in the test classes of `generator`, whose trades it uses) decodes 262,144 trades with 40,000 Zipf symbols and encodes as many
 four-column rows with a key, in arrival order. Figures are thread CPU ns per row, as minimum / median of 31 rounds. The
 8-core AMD EPYC was shared with several builds, and the same code varied by a factor of two between runs.
 
@@ -47,4 +47,4 @@ fields. Its own gain was not measured.
 Skipping unknown JSON values recursively seemed safe with a limit of 1,000 levels. The differential test overflowed the
 thread's stack within that limit, so one record could have stopped a reader. The scanner now has an explicit stack.
 
-The encoder and the lookup of strings have since changed: see `frame-and-codec-speed.md`.
+The encoder and the lookup of strings have since changed: see `frame-and-codec-speed.md` and `record-path-speed.md`.

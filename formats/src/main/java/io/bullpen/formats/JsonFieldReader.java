@@ -1,7 +1,6 @@
 package io.bullpen.formats;
 
 import io.bullpen.data.Column;
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.JsonScanner.Token;
 import java.time.Duration;
@@ -10,36 +9,31 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts JSON values to the type of one column. */
-final class JsonFieldReader {
+final class JsonFieldReader extends FieldReader {
     private static final long END_OF_1970_NANOS = Duration.ofDays(365).toNanos();
 
-    private final @Nullable PendingStrings strings;
-
-    private final ColumnDomain domain;
     private final boolean unitDeclared;
     private final TimestampParser timestamps = new TimestampParser();
 
     JsonFieldReader(Column column, @Nullable Long timestampUnitNanos) {
-        strings = column.type().kind() == TypeKind.VARCHAR ? new PendingStrings() : null;
+        super(new ColumnDomain(
+                column,
+                Objects.requireNonNullElse(timestampUnitNanos, ColumnDomain.getResolutionNanos(column.type()))));
         unitDeclared = timestampUnitNanos != null;
-        domain = new ColumnDomain(
-                column, Objects.requireNonNullElse(timestampUnitNanos, ColumnDomain.getResolutionNanos(column.type())));
     }
 
     Column getColumn() {
         return domain.column;
     }
 
-    /** Stores the value that {@code scanner} has just read from the record at {@code valueIndex}. */
-    void storeValue(Token token, JsonScanner scanner, Vector target, int row, int valueIndex)
-            throws InvalidRecordException {
+    /** Stores the value that {@code scanner} has just read. */
+    void storeValue(Token token, JsonScanner scanner, int row) throws InvalidRecordException {
         if (domain.nullable) {
             target.setMark(row, token == Token.NULL ? Vector.NULL : Vector.PRESENT);
             if (token == Token.NULL) {
                 return;
             }
         }
-        long[] words = target.getWords();
         switch (domain.kind) {
             case BOOLEAN -> {
                 checkToken(token == Token.TRUE || token == Token.FALSE, token);
@@ -48,8 +42,7 @@ final class JsonFieldReader {
             case VARCHAR -> {
                 checkToken(token == Token.STRING, token);
                 // An escape may denote an unpaired surrogate, which is valid JSON, but which this rejects.
-                Objects.requireNonNull(strings)
-                        .setString(valueIndex, scanner.getTextBytes(), scanner.getTextStart(), scanner.getTextEnd());
+                storeString(scanner.getTextBytes(), scanner.getTextStart(), scanner.getTextEnd(), row);
             }
             case INT, BIGINT, INTERVAL ->
                 words[row] = domain.checkRange(getNumber(token, scanner).toLong(scanner.getTextBytes()));
@@ -58,13 +51,6 @@ final class JsonFieldReader {
                         ColumnDomain.convertDouble(getNumber(token, scanner).toDouble(scanner.getTextBytes()));
             case DECIMAL -> getNumber(token, scanner).storeDecimal(scanner.getTextBytes(), domain, target, row);
             case TIMESTAMP -> words[row] = readTimestamp(token, scanner);
-        }
-    }
-
-    /** Completes the rows of the last {@code count} records. */
-    void finishRows(Vector target, int firstRow, int count) {
-        if (strings != null) {
-            strings.writeCodes(target, firstRow, count);
         }
     }
 

@@ -2,7 +2,6 @@ package io.bullpen.formats;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
-import io.bullpen.data.RecordValues;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
@@ -33,7 +32,6 @@ final class JsonRowDecoder extends RowDecoder {
 
     private final byte[] outcomes;
     private final String[] failures;
-    private int valueIndex;
 
     JsonRowDecoder(StreamTable table) {
         int columnCount = table.columns().size();
@@ -56,30 +54,25 @@ final class JsonRowDecoder extends RowDecoder {
     }
 
     @Override
-    public void decodeRows(RecordValues values, Vector[] columns, int firstRow) {
-        for (int i = 0; i < values.getCount(); i++) {
-            valueIndex = i;
-            problems[i] =
-                    readRecord(values.getArray(), values.getOffset(i), values.getLength(i), columns, firstRow + i);
-        }
-        for (int i = 0; i < readers.length; i++) {
-            readers[i].finishRows(columns[i], firstRow, values.getCount());
-        }
+    FieldReader[] getReaders() {
+        return readers;
     }
 
-    private @Nullable String readRecord(byte[] source, int offset, int length, Vector[] columns, int row) {
+    @Override
+    @Nullable
+    String readRecord(byte[] source, int offset, int length, int row) {
         Arrays.fill(outcomes, MISSING);
         try {
             scanner.openRecord(source, offset, length);
-            readMembers(source, offset + length, columns, row);
+            readMembers(source, offset + length, row);
             scanner.closeRecord();
         } catch (InvalidRecordException e) {
             return e.getMessage();
         }
-        return checkOutcomes(columns, row);
+        return checkOutcomes(row);
     }
 
-    private void readMembers(byte[] source, int end, Vector[] columns, int row) throws InvalidRecordException {
+    private void readMembers(byte[] source, int end, int row) throws InvalidRecordException {
         int predictionIndex = 0;
         while (true) {
             MemberPrediction prediction = predictions[predictionIndex];
@@ -94,7 +87,7 @@ final class JsonRowDecoder extends RowDecoder {
             JsonScanner.Token token = scanner.readValue();
             int columnIndex = prediction.getColumnIndex();
             if (columnIndex != NO_COLUMN) {
-                storeMember(token, columnIndex, columns, row);
+                storeMember(token, columnIndex, row);
                 predictionIndex = (columnIndex + 1) * PREDICTIONS_PER_COLUMN;
             } else if ((predictionIndex + 1) % PREDICTIONS_PER_COLUMN != 0) {
                 predictionIndex++;
@@ -103,10 +96,10 @@ final class JsonRowDecoder extends RowDecoder {
     }
 
     /** Defers a conversion failure, because a later member with the same name replaces the value. */
-    private void storeMember(JsonScanner.Token token, int columnIndex, Vector[] columns, int row) {
+    private void storeMember(JsonScanner.Token token, int columnIndex, int row) {
         for (int i = columnIndex; i != NO_COLUMN; i = nextColumnWithName[i]) {
             try {
-                readers[i].storeValue(token, scanner, columns[i], row, valueIndex);
+                readers[i].storeValue(token, scanner, row);
                 outcomes[i] = STORED;
             } catch (InvalidRecordException e) {
                 outcomes[i] = INVALID;
@@ -115,7 +108,7 @@ final class JsonRowDecoder extends RowDecoder {
         }
     }
 
-    private @Nullable String checkOutcomes(Vector[] columns, int row) {
+    private @Nullable String checkOutcomes(int row) {
         for (int i = 0; i < outcomes.length; i++) {
             if (outcomes[i] == INVALID) {
                 return failures[i];
@@ -125,7 +118,7 @@ final class JsonRowDecoder extends RowDecoder {
                 if (!column.nullable()) {
                     return "column \"" + column.name() + "\" is NOT NULL, but the record has no such field";
                 }
-                columns[i].setMark(row, Vector.NULL);
+                readers[i].target.setMark(row, Vector.NULL);
             }
         }
         return null;

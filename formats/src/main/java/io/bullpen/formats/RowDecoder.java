@@ -3,14 +3,18 @@ package io.bullpen.formats;
 import io.bullpen.data.RecordValues;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the record values of a stream into vectors. It never throws on bad input, and belongs to one thread. */
 public abstract sealed class RowDecoder permits AvroRowDecoder, JsonRowDecoder {
     /** Why each of the current values is invalid, or null. */
-    final @Nullable String[] problems = new String[RecordValues.CAPACITY];
+    private final @Nullable String[] problems = new String[RecordValues.CAPACITY];
 
     private final RecordValues singleValue = new RecordValues();
+
+    /** The index after the last problem. */
+    private int problemEnd;
 
     public static RowDecoder create(StreamTable table) {
         return switch (table.format()) {
@@ -25,7 +29,16 @@ public abstract sealed class RowDecoder permits AvroRowDecoder, JsonRowDecoder {
      *
      * @param columns one vector per table column, with capacity for those rows
      */
-    public abstract void decodeRows(RecordValues values, Vector[] columns, int firstRow);
+    public final void decodeRows(RecordValues values, Vector[] columns, int firstRow) {
+        FieldReader[] readers = getReaders();
+        for (int i = 0; i < readers.length; i++) {
+            readers[i].beginRows(columns[i], firstRow, values.getCount());
+        }
+        readRecords(values, firstRow);
+        for (FieldReader reader : readers) {
+            reader.finishRows(values.getCount());
+        }
+    }
 
     /** Returns why the value at {@code index} of the last call is invalid, or null if it is valid. */
     public final @Nullable String getProblem(int index) {
@@ -38,5 +51,23 @@ public abstract sealed class RowDecoder permits AvroRowDecoder, JsonRowDecoder {
         singleValue.addValue(offset, length);
         decodeRows(singleValue, columns, row);
         return getProblem(0);
+    }
+
+    /** Returns the reader of each column. */
+    abstract FieldReader[] getReaders();
+
+    /** Passes the fields of one record to the readers, and returns its problem, if any. */
+    abstract @Nullable String readRecord(byte[] source, int offset, int length, int row);
+
+    private void readRecords(RecordValues values, int firstRow) {
+        Arrays.fill(problems, 0, problemEnd, null);
+        problemEnd = 0;
+        for (int i = 0; i < values.getCount(); i++) {
+            String problem = readRecord(values.getArray(), values.getOffset(i), values.getLength(i), firstRow + i);
+            if (problem != null) {
+                problems[i] = problem;
+                problemEnd = i + 1;
+            }
+        }
     }
 }

@@ -30,12 +30,16 @@ final class RecordingAppender implements LogAppender {
     private final SortedMap<Integer, List<Entry>> entries = new TreeMap<>();
     private final Vector[] columns =
             TradeModel.COLUMNS.stream().map(column -> new Vector(column.type())).toArray(Vector[]::new);
-    private final RowDecoder decoder = RowDecoder.create(new StreamTable(
-            "trades", TradeModel.COLUMNS, 6, 0, "trades", DataFormat.AVRO, null, null, null, new TreeMap<>()));
+    private final RowDecoder decoder = createDecoder(DataFormat.AVRO);
     private final LongSupplier clockNanos;
 
     RecordingAppender(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
+    }
+
+    static RowDecoder createDecoder(DataFormat format) {
+        return RowDecoder.create(new StreamTable(
+                "trades", TradeModel.COLUMNS, 6, 0, "trades", format, null, null, null, new TreeMap<>()));
     }
 
     SortedMap<Integer, List<Entry>> getEntriesByPartition() {

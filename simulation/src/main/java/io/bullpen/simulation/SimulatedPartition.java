@@ -2,6 +2,7 @@ package io.bullpen.simulation;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.OffsetRange;

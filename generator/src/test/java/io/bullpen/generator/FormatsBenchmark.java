@@ -1,0 +1,108 @@
+package io.bullpen.generator;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Column;
+import io.bullpen.data.RecordValues;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.formats.RowDecoder;
+import io.bullpen.formats.RowEncoder;
+import io.bullpen.generator.options.Destination;
+import io.bullpen.generator.options.Layout;
+import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.SymbolMix;
+import io.bullpen.generator.options.TradeModel;
+import io.bullpen.plan.table.DataFormat;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Prints the thread CPU time to decode a trade and to encode a moving-average row. */
+final class FormatsBenchmark {
+    private static final int ROW_COUNT = 1 << 18;
+    private static final int ROUND_COUNT = 31;
+    private static final List<Column> RESULT_COLUMNS = List.of(
+            TradeModel.COLUMNS.get(1),
+            TradeModel.COLUMNS.get(6),
+            TradeModel.COLUMNS.get(2),
+            new Column("moving_average", SqlType.ofDecimal(38, 6), true));
+
+    private FormatsBenchmark() {}
+
+    /** Takes the name of a {@link DataFormat}. */
+    public static void main(String[] arguments) {
+        DataFormat format = DataFormat.valueOf(arguments[0]);
+        List<RecordValues> trades = createTrades(format);
+        Vector[] vectors =
+                TradeModel.COLUMNS.stream().map(Column::type).map(Vector::new).toArray(Vector[]::new);
+        Arrays.stream(vectors).forEach(vector -> vector.reset(ROW_COUNT));
+        RowDecoder decoder = RecordingAppender.createDecoder(format);
+        printTime(format + " decode", () -> {
+            for (int i = 0; i < trades.size(); i++) {
+                decoder.decodeRows(trades.get(i), vectors, i * RecordValues.CAPACITY);
+                if (decoder.getProblem(0) != null) {
+                    throw new IllegalStateException(decoder.getProblem(0));
+                }
+            }
+        });
+
+        RowEncoder encoder = RowEncoder.create(format, RESULT_COLUMNS, List.of(SqlType.VARCHAR));
+        Vector[] keys = {vectors[1]};
+        Vector[] results = {vectors[1], vectors[6], vectors[2], vectors[2]};
+        int[] rows = IntStream.range(0, ROW_COUNT).toArray();
+        ByteWriter target = new ByteWriter();
+        printTime(format + " encode", () -> {
+            target.setLength(0);
+            encoder.encodeRows(keys, results, rows, ROW_COUNT, target);
+        });
+    }
+
+    private static List<RecordValues> createTrades(DataFormat format) {
+        MemoryFeed feed = new MemoryFeed(
+                1,
+                Schedule.ofPreloaded(2L * ROW_COUNT, Duration.ofSeconds(1)),
+                SymbolMix.of(SymbolMix.resizeNames(List.of(), 40_000)),
+                List.of(),
+                Destination.of("trades", 1, Layout.SCATTERED, format),
+                TimeUnit.SECONDS.toNanos(1_800_000_000));
+        ByteWriter records = new ByteWriter();
+        for (int millis = 0; millis < 1000; millis++) {
+            feed.writeMillisecond(new ByteWriter[] {records});
+        }
+        ByteReader source = new ByteReader(records.toSlice());
+        return Stream.generate(() -> readValues(source, records.getArray()))
+                .limit(ROW_COUNT / RecordValues.CAPACITY)
+                .toList();
+    }
+
+    private static RecordValues readValues(ByteReader source, byte[] array) {
+        RecordValues values = new RecordValues();
+        values.reset(array);
+        while (values.getCount() < RecordValues.CAPACITY) {
+            source.readInt(); // body length
+            source.readSlice(); // key
+            ByteSlice value = source.readSlice();
+            values.addValue(value.offset(), value.length());
+        }
+        return values;
+    }
+
+    private static void printTime(String label, Runnable round) {
+        double[] nanosPerRow = new double[ROUND_COUNT];
+        for (int i = 0; i < ROUND_COUNT; i++) {
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            round.run();
+            nanosPerRow[i] =
+                    (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / ROW_COUNT;
+        }
+        Arrays.sort(nanosPerRow);
+        System.out.printf(
+                "%s: minimum %.1f, median %.1f ns per row%n", label, nanosPerRow[0], nanosPerRow[ROUND_COUNT / 2]);
+    }
+}
