@@ -127,7 +127,7 @@ final class GenerationManager {
         }
         if (!findFailures(dataflow).isEmpty()) {
             // The wait collects the reports of the other workers, and shows whether an unreachable one is alive.
-            return hasLasted(dataflow, generation.number(), Membership.CONFIRMATION_MILLIS)
+            return hasLasted(dataflow, generation.number(), membership.getConfirmationMillis())
                     ? applyFailures(dataflow)
                     : null;
         }

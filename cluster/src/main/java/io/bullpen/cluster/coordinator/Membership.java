@@ -1,6 +1,7 @@
 package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Generation;
+import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.environment.Scheduler;
@@ -19,8 +20,6 @@ import java.util.stream.Stream;
  */
 final class Membership {
     static final int FAILURE_TIMEOUT_MILLIS = 2000;
-    /** The time in which a worker that a peer reports unreachable must send a heartbeat. */
-    static final int CONFIRMATION_MILLIS = 500;
 
     /** One false suspicion restarts every task, and both the chance of one and a worker's links grow with the cluster. */
     private static final int FAILURE_TIMEOUT_MILLIS_PER_WORKER = 20;
@@ -78,8 +77,13 @@ final class Membership {
         for (NodeMessage.GenerationFailure failure : heartbeat.failures()) {
             streamUnreachable(failure)
                     .forEach(peer ->
-                            peer.deadlineMillis = Math.min(peer.deadlineMillis, nowMillis + CONFIRMATION_MILLIS));
+                            peer.deadlineMillis = Math.min(peer.deadlineMillis, nowMillis + getConfirmationMillis()));
         }
+    }
+
+    /** Returns the time in which a worker that a peer reports unreachable must send a heartbeat. */
+    int getConfirmationMillis() {
+        return NodeEnvironment.computeHeartbeatIntervalMillis(members.size()) * 5 / 2;
     }
 
     /** Extends every deadline by a time in which this coordinator itself did not run. */
@@ -92,7 +96,7 @@ final class Membership {
 
     /** Returns true if no worker has joined recently, so that workers started together share one generation. */
     boolean isSettled() {
-        return clock.getElapsedMillis() - lastJoinMillis >= CONFIRMATION_MILLIS;
+        return clock.getElapsedMillis() - lastJoinMillis >= getConfirmationMillis();
     }
 
     /** Returns true if a worker that has not failed reports a catalog older than {@code catalogVersion}. */
@@ -161,7 +165,7 @@ final class Membership {
         Member member = members.get(workerId);
         long nowMillis = clock.getElapsedMillis();
         // Several dataflows report the same incident at about the same time.
-        if (member == null || nowMillis < member.excludedUntilMillis + CONFIRMATION_MILLIS) {
+        if (member == null || nowMillis < member.excludedUntilMillis + getConfirmationMillis()) {
             return;
         }
         member.failureCount = nowMillis > member.excludedUntilMillis + FAILURE_MEMORY_MILLIS

@@ -21,9 +21,14 @@ public record NodeEnvironment(
         LogService log,
         Namespace namespace,
         Consumer<Throwable> fatalErrorHandler) {
-    public static final int HEARTBEAT_INTERVAL_MILLIS = 200;
+    private static final int MIN_HEARTBEAT_INTERVAL_MILLIS = 200;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeEnvironment.class);
+
+    /** Returns an interval at which the leader receives at most one heartbeat per millisecond. */
+    public static int computeHeartbeatIntervalMillis(int workerCount) {
+        return Math.max(MIN_HEARTBEAT_INTERVAL_MILLIS, workerCount);
+    }
 
     public void sendMessage(String address, NodeMessage message) {
         transport.send(address, NodeCodec.encodeMessage(message));

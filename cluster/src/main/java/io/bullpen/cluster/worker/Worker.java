@@ -54,6 +54,7 @@ public final class Worker implements AutoCloseable {
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean draining;
+    private int assignedWorkerCount;
 
     public Worker(
             String id, NodeEnvironment environment, List<? extends Scheduler> taskThreads, TaskSettings settings) {
@@ -77,7 +78,7 @@ public final class Worker implements AutoCloseable {
                     catalogLog.readToEnd().thenAcceptAsync(host.getPlanCache()::warmUp, taskThreads.getFirst()),
                     _ -> {},
                     failure -> LOGGER.debug("Skipped the warm-up", failure));
-            scope.schedulePeriodically(NodeEnvironment.HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
+            scheduleHeartbeat();
         });
     }
 
@@ -97,6 +98,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private void onCatalog(Catalog catalog) {
+        assignedWorkerCount = countAssignedWorkers(catalog);
         for (Map.Entry<TaskId, Task> entry : List.copyOf(tasks.entrySet())) {
             if (catalog.isActive(entry.getKey().dataflowId(), entry.getKey().generation())) {
                 entry.getValue().deliverCatalog(catalog);
@@ -216,6 +218,23 @@ public final class Worker implements AutoCloseable {
         if (first == null) {
             sendHeartbeat();
         }
+    }
+
+    private static int countAssignedWorkers(Catalog catalog) {
+        return (int) catalog.dataflows().values().stream()
+                .map(DataflowEntry::generation)
+                .filter(Objects::nonNull)
+                .flatMap(generation -> generation.tasks().stream())
+                .map(Generation.TaskSlot::workerId)
+                .distinct()
+                .count();
+    }
+
+    private void scheduleHeartbeat() {
+        scope.schedule(NodeEnvironment.computeHeartbeatIntervalMillis(assignedWorkerCount), () -> {
+            sendHeartbeat();
+            scheduleHeartbeat();
+        });
     }
 
     private void sendHeartbeat() {

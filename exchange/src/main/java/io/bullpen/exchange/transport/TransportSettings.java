@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port 0 for any free port
  * @param advertisedHost the name or address at which other nodes reach {@code port}
- * @param failureTimeout how long a peer may be silent before its link fails, on a node with up to 100 links
+ * @param failureTimeout how long a peer may be silent before its link fails, on a node with up to 32 links
  * @param maxQueuedBytes the limit on the unsent bytes for one peer, and so on one message. Exceeding it fails the link.
  * @param credentials those for mutual TLS, or null for plain text
  */
@@ -22,7 +22,7 @@ public record TransportSettings(
         @Nullable Credentials credentials) {
     static final int PINGS_PER_TIMEOUT = 6;
 
-    private static final double LINKS_AT_FULL_PING_RATE = 100;
+    private static final double LINKS_AT_FULL_PING_RATE = 32;
     private static final double MAX_PING_SLOWDOWN = 10;
 
     /** Returns settings with a failure timeout of 3 seconds and a queue limit of 512 MiB. */
@@ -41,10 +41,11 @@ public record TransportSettings(
     }
 
     /**
-     * Lengthens the interval, and with it the timeout, so that the pings of a full mesh grow linearly with its nodes.
-     * Only a partial partition is then detected later, because the coordinator detects a failed node by its heartbeats.
+     * Lengthens the interval, and with it the timeout, in proportion to the nodes of a grid with this many links per
+     * node. The chance that some node stalls for a few seconds grows likewise, and one failed link restarts all tasks.
      */
     long computePingIntervalNanos(int linkCount) {
-        return (long) (getPingIntervalNanos() * Math.clamp(linkCount / LINKS_AT_FULL_PING_RATE, 1, MAX_PING_SLOWDOWN));
+        double slowdown = Math.pow(linkCount / LINKS_AT_FULL_PING_RATE, 2);
+        return (long) (getPingIntervalNanos() * Math.clamp(slowdown, 1, MAX_PING_SLOWDOWN));
     }
 }

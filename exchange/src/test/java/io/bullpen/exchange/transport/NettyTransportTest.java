@@ -133,7 +133,8 @@ class NettyTransportTest {
     void sendsNoMorePingsOnThousandLinksThanOnHundred() {
         TransportSettings settings = TransportSettings.of(HOST, 0, HOST, null);
         assertThat(settings.computePingIntervalNanos(1)).isEqualTo(500_000_000);
-        assertThat(settings.computePingIntervalNanos(100)).isEqualTo(500_000_000);
+        assertThat(settings.computePingIntervalNanos(32)).isEqualTo(500_000_000);
+        assertThat(settings.computePingIntervalNanos(64)).isEqualTo(2_000_000_000);
         assertThat(settings.computePingIntervalNanos(1000)).isEqualTo(5_000_000_000L);
     }
 
