@@ -15,14 +15,15 @@ final class FrameAggregation implements RowOperator {
     private final KeyedInput input;
     private final Map<List<@Nullable Object>, FrameContents[]> framesByKey = new HashMap<>();
 
-    FrameAggregation(LogicalNode.Over node, Interpreter interpreter) {
+    FrameAggregation(LogicalNode.Over node, Interpreter interpreter, Parallelism parallelism) {
         calls = node.calls();
         input = new KeyedInput(
                 interpreter.bindExpressions(node.keys()),
                 calls.stream()
                         .map(OverCall::aggregate)
                         .map(interpreter::bindArgument)
-                        .toList());
+                        .toList(),
+                parallelism);
     }
 
     @Override

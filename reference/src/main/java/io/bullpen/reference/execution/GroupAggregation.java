@@ -34,7 +34,8 @@ final class GroupAggregation implements RowOperator {
         calls = node.calls();
         input = new KeyedInput(
                 interpreter.bindExpressions(RowOperators.listExpressions(node.keys())),
-                calls.stream().map(interpreter::bindArgument).toList());
+                calls.stream().map(interpreter::bindArgument).toList(),
+                parallelism);
     }
 
     @Override

@@ -22,7 +22,8 @@ final class GroupRanking implements RowOperator {
                 node.order().stream()
                         .map(SortKey::expression)
                         .map(interpreter::bindExpression)
-                        .toList());
+                        .toList(),
+                Parallelism.CALLING_THREAD);
     }
 
     @Override

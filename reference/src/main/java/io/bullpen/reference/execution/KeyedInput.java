@@ -10,24 +10,31 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the keys and arguments of a keyed node, and removes the rows that have an error in any of them. */
-record KeyedInput(List<Evaluator> keys, List<Evaluator> arguments) {
-    /** A row that carries the node's key, and the values of the arguments. */
-    record Entry(EventRow row, @Nullable Object[] arguments) {}
+record KeyedInput(List<Evaluator> keys, List<Evaluator> arguments, Parallelism parallelism) {
+    /** A row that carries the node's key, the values of the arguments, and the error among them. */
+    record Entry(
+            EventRow row,
+            @Nullable Object[] arguments,
+            @Nullable EvaluationError error) {}
 
     List<Entry> evaluateRows(List<EventRow> rows, RowOutput output) {
         List<Entry> entries = new ArrayList<>(rows.size());
-        for (EventRow row : rows) {
-            @Nullable Object[] keyValues = Evaluator.evaluateAll(keys, row.values());
-            @Nullable Object[] argumentValues = Evaluator.evaluateAll(arguments, row.values());
-            EvaluationError error =
-                    BoxedValues.mergeError(BoxedValues.findError(keyValues), BoxedValues.findError(argumentValues));
-            if (error == null) {
-                entries.add(new Entry(row.withKey(Arrays.asList(keyValues)), argumentValues));
+        for (Entry entry : parallelism.mapItems(rows, this::evaluateRow)) {
+            if (entry.error() == null) {
+                entries.add(entry);
             } else {
-                output.removeRow(row, error);
+                output.removeRow(entry.row(), entry.error());
             }
         }
         return entries;
+    }
+
+    private Entry evaluateRow(EventRow row) {
+        @Nullable Object[] keyValues = Evaluator.evaluateAll(keys, row.values());
+        @Nullable Object[] argumentValues = Evaluator.evaluateAll(arguments, row.values());
+        EvaluationError error =
+                BoxedValues.mergeError(BoxedValues.findError(keyValues), BoxedValues.findError(argumentValues));
+        return new Entry(error == null ? row.withKey(Arrays.asList(keyValues)) : row, argumentValues, error);
     }
 
     /** Calls {@code action} with each run of {@code entries} that have one event time. */

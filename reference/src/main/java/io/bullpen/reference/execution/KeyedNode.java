@@ -44,8 +44,8 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
 
     /** Creates an operator that keeps the input rows whose key satisfies {@code keyFilter}. */
     RowOperator createKeyFilter(Predicate<List<@Nullable Object>> keyFilter) {
-        KeyedInput keyedInput =
-                new KeyedInput(RowOperators.createInterpreter(input).bindExpressions(keys), List.of());
+        KeyedInput keyedInput = new KeyedInput(
+                RowOperators.createInterpreter(input).bindExpressions(keys), List.of(), Parallelism.CALLING_THREAD);
         return (rows, _, output) -> keyedInput.evaluateRows(rows, output).stream()
                 .map(KeyedInput.Entry::row)
                 .filter(row -> keyFilter.test(row.key()))

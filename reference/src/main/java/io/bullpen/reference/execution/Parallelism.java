@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Where independent pieces of work run. It never affects a result. */
 public enum Parallelism {
     CALLING_THREAD,
     ALL_CORES;
+
+    private static final int MIN_PARALLEL_ITEM_COUNT = 1024;
 
     /** Has two threads per core, because its tasks wait for fetches. */
     private static final ForkJoinPool BACKGROUND_POOL = new ForkJoinPool(ALL_CORES.getThreadCount());
@@ -37,9 +41,17 @@ public enum Parallelism {
     }
 
     public <T> List<T> sortItems(List<T> items, Comparator<T> order) {
-        return (this == CALLING_THREAD ? items.stream() : items.parallelStream())
-                .sorted(order)
-                .toList();
+        return streamItems(items).sorted(order).toList();
+    }
+
+    <T, R> List<R> mapItems(List<T> items, Function<T, R> mapper) {
+        return streamItems(items).map(mapper).toList();
+    }
+
+    private <T> Stream<T> streamItems(List<T> items) {
+        return this == CALLING_THREAD || items.size() < MIN_PARALLEL_ITEM_COUNT
+                ? items.stream()
+                : items.parallelStream();
     }
 
     /** Returns how many subtasks of {@link #startTask} can run at once. */

@@ -37,7 +37,7 @@ final class RowOperators {
             case LogicalNode.Filter filter -> createFilter(filter);
             case LogicalNode.Project project -> createProject(project);
             case LogicalNode.LookupJoin join -> createJoin(join);
-            case LogicalNode.Over over -> new FrameAggregation(over, createInterpreter(over.input()));
+            case LogicalNode.Over over -> new FrameAggregation(over, createInterpreter(over.input()), parallelism);
             case LogicalNode.WindowAggregate aggregate ->
                 new GroupAggregation(aggregate, createInterpreter(aggregate.input()), startNanos, parallelism);
             case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a stream once, and returns its final rows in batches that are consecutive intervals of event time. */
 public final class OrderedScan implements AutoCloseable {
     private static final int BATCH_ROW_COUNT = 8192;
-    private static final int PREFETCH_ROW_COUNT = 1024;
+    private static final int PREFETCH_ROW_COUNT = 2048;
     private static final int MAX_FETCHES_PER_ROUND = 8;
 
     /** The next round of fetches runs in the background once no more batches than this are left. */
@@ -133,7 +133,7 @@ public final class OrderedScan implements AutoCloseable {
 
     private boolean needsRows(int index) {
         return cursor.isUnfinished(index, source.ranges())
-                && partitions.get(index).getRowCount() < PREFETCH_ROW_COUNT;
+                && !partitions.get(index).hasRowsBelowWatermark(PREFETCH_ROW_COUNT);
     }
 
     private List<Batch> releaseRows(long watermarkNanos) {

@@ -53,8 +53,9 @@ final class PartitionBuffer {
         return classifier.getWatermarkNanos();
     }
 
-    int getRowCount() {
-        return rows.size();
+    /** Returns true if at least {@code rowCount} rows wait only for the watermarks of other partitions. */
+    boolean hasRowsBelowWatermark(int rowCount) {
+        return rows.size() >= rowCount && rows.get(rowCount - 1).timeNanos() < getWatermarkNanos();
     }
 
     void applyFinalAdvances() {
