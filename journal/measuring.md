@@ -1,0 +1,49 @@
+# Making the benchmark cases finish
+
+## Problem
+
+Four cases of `scripts/measure-targets` ran into time limits before their reports: `payments` after 147 s, `scaling-2` after
+118 s, and `filters` and `keyed` within a minute. Some runs that did finish had compared only a few hundred rows. The engine
+was the suspect. Timestamps on the progress lines showed otherwise.
+
+| case | cause |
+| --- | --- |
+| `payments` | The verifier. One sampled query without a key, or with two keyed operators, makes the reference read every source row. The engine took 28 s for 40 million events, and the verifier 122 s. |
+| `filters` | The default sample. Up to 20 million events, 32 cores verified all rows of all 300 queries. The limit is now 5 million. |
+| `keyed`, `scaling-2` | No defect. Start-up, preloading, creating the queries and verifying add 40 to 50 s to every case. |
+
+## The verifier
+
+A profile on two cores had 21% of its samples in the comparator of source rows. Every round sorted every partition's buffer
+again, whether or not it had new rows. That was a symptom of far too many rounds. A partition was fetched when it had fewer
+than 1,024 rows, but at 1,000,000 events/s about 3,000 rows of each partition lie within the allowed lateness and cannot be
+released. So only the partition with the lowest watermark qualified, and the scan ran on one thread.
+
+| change | commit |
+| --- | --- |
+| sort a buffer only after a fetch; fill the windows of one slide in parallel | before 4df28cf, so the 122 s include it; not timed by itself |
+| count only rows below the partition's watermark as prefetched; evaluate keys and arguments in parallel | 40498e6: from 3.05 to 1.13 µs per event for 16 queries of `payments` on 32 vCPUs, one run each |
+
+I considered leaving out queries that need every row, or comparing only a prefix of their output. Both would be faster, but
+global aggregates would then never be verified at the end of a long run. Neither was built.
+
+The samples with 435 and 1,541 rows had three queries, which is one moving average, and most moving averages have narrow
+filters. Long runs now sample one query per two cores.
+
+## What stayed slow
+
+- Creating 300 queries takes about 12 s. [Two earlier attempts](query-lifecycle.md#the-time-to-create-300-queries) traced that to
+  one topic creation and one catalog transaction per statement.
+- Every generator thread simulates all prices, so threads help less than linearly: 8 wrote 6.4 million events/s including
+  start-up, and 16 about 10.7 million.
+- `firehose.sql` had 406 MB of state in one of two tasks early in a run, and a worker with a 2.5 GB heap ran out of memory.
+  With the default 6 GB for four threads, 6 million events had not finished after 64 s. The case now has 16 GB.
+
+## Properties of the virtual machine
+
+**The first write to a page is four times as expensive as later ones.** Sixteen `dd` processes wrote 86 GiB to tmpfs in 30 s and 464
+CPU-seconds on a new VM, and then 102 GiB in 9 s and 164 CPU-seconds. Brokers write to new pages all the time, so measurements
+now begin by filling and emptying tmpfs once.
+
+**The host's other tenants vary.** During one 220 s run, the vCPUs waited 1,994 s in all for the host, against 0.4 s in a run three
+minutes earlier. The performance page therefore names the runs with a long wait.
