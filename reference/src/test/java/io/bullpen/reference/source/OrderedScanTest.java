@@ -1,0 +1,62 @@
+package io.bullpen.reference.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.reference.StoredInput;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.execution.Parallelism;
+import io.bullpen.reference.execution.SourceSelector;
+import io.bullpen.reference.store.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OrderedScanTest {
+    private static final int ROWS_PER_MILLI = 20;
+    private static final int ROWS_PER_PARTITION = 20_000;
+    private static final int ROWS_PER_PAGE = 500;
+
+    /** Returns small pages, and records how many partitions each fetch had. */
+    private record PagedStore(RecordStore store, List<Integer> partitionCounts) implements RecordStore {
+        @Override
+        public List<OffsetRange> listOffsets(String topic) {
+            return store.listOffsets(topic);
+        }
+
+        @Override
+        public List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis) {
+            if (!requests.isEmpty()) {
+                partitionCounts.add(requests.size());
+            }
+            return store.fetchPages(requests, maxWaitMillis).stream()
+                    .map(page -> page.records().stream().limit(ROWS_PER_PAGE).toList())
+                    .map(records -> new Page(records, records.getLast().offset() + 1))
+                    .toList();
+        }
+    }
+
+    /** Each partition always has 4,000 rows within the allowed lateness, and the two watermarks are never equal. */
+    @Test
+    void fetchesPartitionsTogetherWhenManyRowsAreNotFinal() {
+        StoredInput input = new StoredInput();
+        for (int row = 0; row < ROWS_PER_PARTITION; row++) {
+            input.appendTrade(0, "A", row, row / ROWS_PER_MILLI);
+            input.appendTrade(1, "B", row, row / ROWS_PER_MILLI + 1);
+        }
+        PagedStore store = new PagedStore(input.getStore(), new ArrayList<>());
+        SourceSnapshot source = SourceSnapshot.of(input.getCatalog(), "trades", store.listOffsets("trades"));
+
+        List<EventRow> rows = new ArrayList<>();
+        try (OrderedScan scan = new OrderedScan(store, source, SourceSelector.ALL_ROWS, Parallelism.CALLING_THREAD)) {
+            for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+                rows.addAll(batch.rows());
+            }
+        }
+
+        // The table's watermark is 799 ms, and the second partition begins at 1 ms.
+        assertThat(rows).hasSize((799 + 798) * ROWS_PER_MILLI).isSortedAccordingTo(EventRow.EVENT_ORDER);
+        assertThat(store.partitionCounts()).containsOnly(2);
+    }
+}
