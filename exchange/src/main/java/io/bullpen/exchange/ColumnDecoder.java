@@ -2,6 +2,7 @@ package io.bullpen.exchange;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Prefetcher;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -18,6 +19,7 @@ final class ColumnDecoder {
     private final Vector rows;
     private final @Nullable StringDecoder strings;
     private final List<Block> undecodedBlocks = new ArrayList<>();
+    private int stepRowCount;
 
     /** {@code codes} has the dictionary code of each channel code. */
     private static final class Block {
@@ -74,7 +76,8 @@ final class ColumnDecoder {
 
     /** Reads a block, whose bytes must stay unchanged until {@link #finishStep}. */
     void readBlock(int task, ByteReader source, int firstRow, int rowCount) {
-        rows.ensureCapacity(firstRow + rowCount);
+        stepRowCount = firstRow + rowCount;
+        rows.ensureCapacity(stepRowCount);
         int flags = source.readByte();
         if ((flags & ColumnEncoder.MARKED) != 0) {
             ByteSlice marks = source.readBytes(rowCount);
@@ -102,6 +105,9 @@ final class ColumnDecoder {
     void gatherBatches(List<int[]> batchRows, int[] scratch, List<Vector> batches) {
         long origin = undecodedBlocks.isEmpty() ? 0 : undecodedBlocks.getFirst().words.base;
         boolean narrow = tryDecodeOffsets(origin, scratch);
+        if (!narrow) {
+            Prefetcher.prefetchTable(decodeRows().getWords(), stepRowCount, stepRowCount);
+        }
         for (int index = 0; index < batchRows.size(); index++) {
             int[] selectedRows = batchRows.get(index);
             if (narrow) {

@@ -52,6 +52,7 @@ final class ColumnEncoder {
         }
         if (strings != null) {
             buffered.setDictionary(batch.getDictionary());
+            strings.prefetchCodes(rowCount);
         }
     }
 

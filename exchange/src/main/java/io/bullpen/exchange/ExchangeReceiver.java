@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the messages of a step, and emits their rows in batches. */
 final class ExchangeReceiver {
+    /** An operator passes over the state of a batch's keys many times, so that state should fit the L2 cache and the TLB. */
+    private static final int MAX_MEAN_BATCH_KEYS = 2048;
+
     private final BatchConsumer downstream;
     private final int taskCount;
     private final List<ColumnDecoder> decoders = new ArrayList<>();
@@ -89,8 +92,10 @@ final class ExchangeReceiver {
         stepNumber++;
         batchRows.clear();
         scratch = IntArrays.grow(scratch, rowCount, 0);
-        for (int start = 0; start < rowCount; start += Vector.BATCH_CAPACITY) {
-            batchRows.add(Arrays.copyOfRange(order, start, Math.min(start + Vector.BATCH_CAPACITY, rowCount)));
+        int minBatchCount = sorter == null ? 1 : Math.ceilDiv(sorter.getStepKeyCount(), MAX_MEAN_BATCH_KEYS);
+        int batchRowCount = Math.min(Math.ceilDiv(rowCount, minBatchCount), Vector.BATCH_CAPACITY);
+        for (int start = 0; start < rowCount; start += batchRowCount) {
+            batchRows.add(Arrays.copyOfRange(order, start, Math.min(start + batchRowCount, rowCount)));
         }
         for (int index = 0; index < batchRows.size(); index++) {
             batchIndex = index;

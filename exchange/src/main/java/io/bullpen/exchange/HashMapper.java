@@ -1,6 +1,7 @@
 package io.bullpen.exchange;
 
 import io.bullpen.data.Hashing;
+import io.bullpen.data.Prefetcher;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
@@ -38,6 +39,7 @@ final class HashMapper {
             return hashAndMap(keys, rowCount);
         }
         results = IntArrays.grow(results, rowCount, 0);
+        Prefetcher.prefetchTable(resultsByCode, mappedCodeCount, rowCount);
         long[] codes = keys[0].getWords();
         for (int row = 0; row < rowCount; row++) {
             results[row] = resultsByCode[(int) codes[row]];

@@ -44,6 +44,7 @@ final class RowSorter {
     private int[] counts = {};
     private int[] order = {};
     private int[] spareOrder = {};
+    private int stepKeyCount;
 
     /** Creates a sorter for the vectors that {@code columns} returns, which are refilled for every step. */
     RowSorter(PhysicalOperator.MergeOrder plan, Function<Expression, Vector> columns) {
@@ -78,8 +79,10 @@ final class RowSorter {
             int digitCount = 1 << Math.min(DIGIT_BITS, timeBits - bit);
             sortByDigit(rowCount, rowBits + bit, digitCount - 1, digitCount, Integer.MAX_VALUE);
         }
+        stepKeyCount = 1;
         if (keyTable.size() > 1) {
             sortByDigit(rowCount, rowBits + timeBits, Integer.MAX_VALUE, keyTable.size(), MIN_FREQUENT_KEY_ROWS);
+            stepKeyCount += countKeyChanges(rowCount, rowBits + timeBits);
         }
         resolveTies(rowCount, rowBits);
         if (assignsSequences) {
@@ -88,6 +91,11 @@ final class RowSorter {
             }
         }
         return order;
+    }
+
+    /** Returns the number of distinct keys in the last order. */
+    int getStepKeyCount() {
+        return stepKeyCount;
     }
 
     /** Fills {@code entries} and returns the width of their time field. */
@@ -142,6 +150,14 @@ final class RowSorter {
                 trailingOffset += count;
             }
         }
+    }
+
+    private int countKeyChanges(int rowCount, int keyShift) {
+        long count = 0;
+        for (int i = 1; i < rowCount; i++) {
+            count += -((entries[i] ^ entries[i - 1]) >>> keyShift) >>> 63;
+        }
+        return (int) count;
     }
 
     private void resolveTies(int rowCount, int rowBits) {

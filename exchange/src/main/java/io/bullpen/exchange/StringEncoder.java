@@ -1,6 +1,7 @@
 package io.bullpen.exchange;
 
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Prefetcher;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -50,6 +51,11 @@ final class StringEncoder {
 
     StringEncoder(int taskCount) {
         channels = new Channel[taskCount];
+    }
+
+    /** Prepares to encode {@code rowCount} rows for all tasks together. */
+    void prefetchCodes(int rowCount) {
+        Prefetcher.prefetchTable(recentUses, Math.min(recentUses.length, dictionary.size()), rowCount);
     }
 
     /** Replaces the words of {@code rows} by channel codes, and writes the strings that are new to {@code task}. */

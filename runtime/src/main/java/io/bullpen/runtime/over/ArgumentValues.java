@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One argument's values by position: those of the current block, and the retained ones. All share one dictionary. */
 final class ArgumentValues {
-    private static final int[] FIRST_ROW = {0};
 
     final KeyRuns runs;
     final RowHistory history;
@@ -101,7 +100,7 @@ final class ArgumentValues {
     }
 
     void writeValue(ByteWriter target, long high, long low) {
-        VectorCodec.writeRows(target, wrapValue(high, low), FIRST_ROW, 1);
+        VectorCodec.writeRows(target, wrapValue(high, low), 1);
     }
 
     /** Returns a reused vector whose row 0 is what {@link #writeValue} wrote. */

@@ -13,8 +13,6 @@ import java.util.Arrays;
  * the unit. For frames of 200 rows, the format then holds every double within a factor of 2^18 of the largest of them.
  */
 final class DoubleDigits {
-    /** The frame length that is assumed if there is no limit in rows. */
-    private static final int DEFAULT_FRAME_ROWS = 1 << 13;
 
     /** Keeps every sum far from overflow and from subnormal numbers. */
     private static final int MAX_UNIT_EXPONENT = 900;
@@ -26,8 +24,8 @@ final class DoubleDigits {
     /** Is 0 while every value has been 0. */
     private double unit;
 
-    DoubleDigits(int maxRetainedRows) {
-        maxFrameRows = maxRetainedRows == RowHistory.UNLIMITED ? DEFAULT_FRAME_ROWS : maxRetainedRows;
+    DoubleDigits(int maxFrameRows) {
+        this.maxFrameRows = maxFrameRows;
         digitBits = Double.PRECISION - (Integer.SIZE - Integer.numberOfLeadingZeros(maxFrameRows));
         radix = Math.scalb(1.0, digitBits);
     }

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.OverCall;
@@ -38,10 +37,9 @@ final class FrameColumn implements ColumnReader {
         this.earliest = earliest;
         this.aggregates = aggregates;
         AggregateFunction function = call.aggregate().function();
-        if ((function == AggregateFunction.SUM || function == AggregateFunction.AVG)
-                && values.type.kind() == TypeKind.DOUBLE
-                && !bounds.isUnbounded()) {
-            values.history.enableDoubleSums();
+        if ((function == AggregateFunction.SUM || function == AggregateFunction.AVG) && !bounds.isUnbounded()) {
+
+            values.history.enableSums(values.type.kind());
         }
         accumulators = new AccumulatorTable(call, values);
         resultBuffer = values.runs.borrower.bindVector(call.aggregate().type());

@@ -25,7 +25,6 @@ final class HistoryCodec {
     private final StringDictionary dictionary;
     private final Supplier<Vector> chunkBuffer;
     private final Supplier<Vector> selectionBuffer;
-    private final Supplier<RowIndexes> rowIndexes;
 
     /** Creates a codec for values with the type and the dictionary of {@code prototype}. It borrows from {@code runs}. */
     HistoryCodec(KeyRuns runs, RowHistory history, Vector prototype) {
@@ -34,7 +33,6 @@ final class HistoryCodec {
         dictionary = prototype.getDictionary();
         chunkBuffer = runs.borrower.bindVector(prototype.getType());
         selectionBuffer = runs.borrower.bindVector(prototype.getType());
-        rowIndexes = runs.borrower.bindBuffer(RowIndexes.class, RowIndexes::new);
     }
 
     void writeRows(ByteWriter target, KeyChanges changes) {
@@ -55,7 +53,7 @@ final class HistoryCodec {
             }
             history.loadRequested(chunk);
             if (history.hasValues()) {
-                VectorCodec.writeRows(target, chunk, rowIndexes.get().listRows(0, rowCount), rowCount);
+                VectorCodec.writeRows(target, chunk, rowCount);
             }
         }
     }

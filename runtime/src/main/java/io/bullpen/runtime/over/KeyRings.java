@@ -41,12 +41,24 @@ final class KeyRings {
         return getFirstAddress(keyId) + index + (getCapacity(keyId) & (index >> 31));
     }
 
-    void setExtent(int keyId, int firstAddress, int capacity) {
-        records.setField(keyId, extentField, ((long) capacity << Integer.SIZE) + firstAddress);
-    }
-
     void setCursor(int keyId, int headIndex, int size) {
         records.setField(keyId, cursorField, ((long) size << Integer.SIZE) + headIndex);
+    }
+
+    /** Moves the entries that a key has in {@code lanes} to a ring with room for {@code rowCount} rows. */
+    void growRing(int keyId, int rowCount, RingPool pool, PrefixLane[] lanes) {
+        int capacity = pool.roundCapacity(rowCount + 1);
+        int address = pool.allocateRing(capacity);
+        int size = getSize(keyId);
+        int wrappedCount = Math.max(size - getHeadIndex(keyId), 0);
+        for (PrefixLane lane : lanes) {
+            lane.ensureAddresses(pool.getAddressLimit());
+            lane.copyEntries(getAddress(keyId, size), address, wrappedCount);
+            lane.copyEntries(getAddress(keyId, size - wrappedCount), address + wrappedCount, size + 1 - wrappedCount);
+        }
+        pool.releaseRing(getFirstAddress(keyId), getCapacity(keyId));
+        records.setField(keyId, extentField, ((long) capacity << Integer.SIZE) + address);
+        setCursor(keyId, size, size);
     }
 
     void releaseFields() {

@@ -1,11 +1,13 @@
 package io.bullpen.runtime.over;
 
 import io.bullpen.data.Decimals;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.expression.MagnitudeBounds;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /** COUNT, SUM and AVG of bounded frames, as differences of prefix sums. The last two require {@link #canSum}. */
@@ -19,6 +21,7 @@ final class PrefixAggregates {
     private final ArgumentValues values;
     private final boolean sumsDoubles;
     private final Supplier<Counts> countBuffer;
+    private final Supplier<Vector> highWordBuffer;
 
     /** The number of values in each frame that was last counted. */
     private static final class Counts {
@@ -29,11 +32,14 @@ final class PrefixAggregates {
         this.values = values;
         sumsDoubles = values.type.kind() == TypeKind.DOUBLE;
         countBuffer = values.runs.borrower.bindBuffer(Counts.class, Counts::new);
+        highWordBuffer = values.runs.borrower.bindVector(SqlType.BIGINT);
     }
 
     boolean canSum(FrameBounds bounds) {
         long rowCount = bounds.getMaxFrameRows();
-        return sumsDoubles ? values.history.canSumDoubles(rowCount) : values.history.canSumInWord(rowCount);
+        return sumsDoubles
+                ? values.history.canSumDoubles(rowCount)
+                : values.history.canSumInWord(rowCount) || values.history.canSumHighWords(rowCount);
     }
 
     void computeCounts(FrameBounds bounds, long[] target) {
@@ -44,6 +50,10 @@ final class PrefixAggregates {
     }
 
     void computeSums(FrameBounds bounds, Vector target) {
+        if (canExceedWord(bounds)) {
+            computeWideQuotients(bounds, _ -> 1, target);
+            return;
+        }
         RowHistory.Frames frames = describeFrames(bounds);
         int[] counts = countValues(frames, target.getWords());
         if (sumsDoubles) {
@@ -60,6 +70,10 @@ final class PrefixAggregates {
     }
 
     void computeAverages(FrameBounds bounds, Vector target) {
+        if (canExceedWord(bounds)) {
+            computeWideQuotients(bounds, count -> count, target);
+            return;
+        }
         computeSums(bounds, target);
         long[] sums = target.getWords();
         int[] counts = countBuffer.get().elements;
@@ -76,6 +90,29 @@ final class PrefixAggregates {
         }
         for (int row = 0; row < rowCount; row++) {
             Decimals.divide(sums[row] >> 63, sums[row], scale, 0, counts[row], 0, target, row);
+        }
+    }
+
+    private boolean canExceedWord(FrameBounds bounds) {
+        return !sumsDoubles && !values.history.canSumInWord(bounds.getMaxFrameRows());
+    }
+
+    /** Divides each 128-bit sum by the divisor that {@code divisorOfCount} gives for its number of values. */
+    private void computeWideQuotients(FrameBounds bounds, IntUnaryOperator divisorOfCount, Vector target) {
+        RowHistory.Frames frames = describeFrames(bounds);
+        long[] lowWords = target.getWords();
+        int[] counts = countValues(frames, lowWords);
+        highWordBuffer.get().reset(values.runs.rowCount);
+        long[] highWords = highWordBuffer.get().getWords();
+        values.history.sumWords(frames, lowWords);
+        values.history.sumHighWords(frames, lowWords, highWords);
+        for (int row = 0; row < values.runs.rowCount; row++) {
+            if (counts[row] == 0) {
+                target.setMark(row, Vector.NULL);
+            } else {
+                int divisor = divisorOfCount.applyAsInt(counts[row]);
+                Decimals.divideSum(0, highWords[row], lowWords[row], values.type.scale(), divisor, target, row);
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.bullpen.runtime.over;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -54,6 +55,19 @@ final class PrefixLane {
         }
         narrowEntries = new int[0];
         wide = true;
+    }
+
+    /** Fills this new lane with a {@code function} of each word that {@code source} retains. */
+    void deriveEntries(KeyRings rings, PrefixLane source, LongUnaryOperator function) {
+        for (int keyId = 0; keyId < runs.keys.size(); keyId++) {
+            long entry = 0;
+            for (int distance = rings.getSize(keyId); distance > 0; distance--) {
+                int address = rings.getAddress(keyId, distance - 1);
+                entry += function.applyAsLong(source.loadWord(rings.getAddress(keyId, distance), address));
+                setEntry(address, entry);
+            }
+            records.setField(keyId, headField, entry);
+        }
     }
 
     /** Returns false while the word of every row so far is 0, and the lane has no storage. */

@@ -1,6 +1,7 @@
 package io.bullpen.runtime.over;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The latest values of one argument for each key. A ring of n rows has n + 1 prefix sums, so the sum of any frame is a
  * difference of two entries. So is a single value of any type, because the sums wrap around. The NULL count and the
  * high word have lanes of their own at the same addresses, which exist from the first row that needs them.
- * Sums of doubles use two more lanes, for their {@link DoubleDigits}.
+ * Sums of doubles use two more lanes, for their {@link DoubleDigits}, and large sums of integers one for {@link LeadingDigits}.
  *
  * <p>A block is staged, then read, then appended. So a ring needs no room for the block, and results can be lazy.
  *
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RowHistory {
     /** The retention of a history whose frames have no limit in rows. */
     static final int UNLIMITED = Integer.MAX_VALUE - 1;
+
+    /** The frame length for which digits are chosen if there is no limit in rows. */
+    private static final int DEFAULT_FRAME_ROWS = 1 << 13;
 
     private final KeyRuns runs;
     private final KeyRings rings;
@@ -49,6 +53,9 @@ final class RowHistory {
     /** Null unless doubles are summed, and every value so far has had digits. */
     private @Nullable DoubleDigits doubleDigits;
 
+    /** Likewise for integers, whose digits use {@code upperDigits} once a sum can exceed a word. */
+    private @Nullable LeadingDigits leadingDigits;
+
     /** The frames of the block's rows. They are valid until others are described. */
     @FunctionalInterface
     interface Frames {
@@ -73,9 +80,14 @@ final class RowHistory {
         laneBuffer = runs.borrower.bindVector(SqlType.BIGINT);
     }
 
-    /** Adds two lanes for {@link #sumDoubles}, before the first row. */
-    void enableDoubleSums() {
-        doubleDigits = new DoubleDigits(maxSize);
+    /** Prepares {@link #sumDoubles} or {@link #sumHighWords}, before the first row. */
+    void enableSums(TypeKind kind) {
+        int maxFrameRows = maxSize == UNLIMITED ? DEFAULT_FRAME_ROWS : maxSize;
+        if (kind == TypeKind.DOUBLE) {
+            doubleDigits = new DoubleDigits(maxFrameRows);
+        } else {
+            leadingDigits = new LeadingDigits(maxFrameRows);
+        }
     }
 
     /** Makes {@code values} the rows of the current block. It is null if rows are only counted. */
@@ -92,6 +104,9 @@ final class RowHistory {
             }
             if (values.isWide() || highWords.isActive()) {
                 stageHighWords(values);
+            }
+            if (leadingDigits != null && !canSumInWord(leadingDigits.getMaxFrameRows())) {
+                stageLeadingDigits(leadingDigits, values);
             }
         }
     }
@@ -124,6 +139,11 @@ final class RowHistory {
         return !highWords.isActive() && maxMagnitude < Long.MAX_VALUE / rowCount;
     }
 
+    /** Returns true if {@link #sumHighWords} is exact for frames of {@code rowCount} rows. */
+    boolean canSumHighWords(long rowCount) {
+        return leadingDigits != null && upperDigits.isActive() && rowCount <= leadingDigits.getMaxFrameRows();
+    }
+
     /** Returns true if {@link #sumDoubles} is exact for frames of {@code rowCount} rows. */
     boolean canSumDoubles(long rowCount) {
         return doubleDigits != null && rowCount <= doubleDigits.getMaxFrameRows();
@@ -148,6 +168,15 @@ final class RowHistory {
 
     void sumWords(Frames frames, long[] target) {
         frames.sumLane(words, target);
+    }
+
+    /** Writes the high word of each sum, given the results of {@link #sumWords}. Requires {@link #canSumHighWords}. */
+    void sumHighWords(Frames frames, long[] lowWords, long[] target) {
+        LeadingDigits digits = Objects.requireNonNull(leadingDigits);
+        frames.sumLane(upperDigits, target);
+        for (int row = 0; row < runs.rowCount; row++) {
+            target[row] = digits.computeHighWord(target[row], lowWords[row]);
+        }
     }
 
     /** Is {@link #sumWords} for doubles. Requires {@link #canSumDoubles}. */
@@ -310,6 +339,22 @@ final class RowHistory {
         }
     }
 
+    private void stageLeadingDigits(LeadingDigits digits, Vector values) {
+        long[] rowDigits = borrowWords(runs.rowCount);
+        if (!digits.tryComputeDigits(values, runs.rowCount, rowDigits)) {
+            leadingDigits = null;
+            upperDigits.releaseStorage();
+            updateActiveLanes();
+            return;
+        }
+        if (!upperDigits.isActive()) {
+            // No retained value is wide, or this lane would be active.
+            activateLane(upperDigits);
+            upperDigits.deriveEntries(rings, words, digits::computeDigit);
+        }
+        stageLane(upperDigits, rowDigits);
+    }
+
     private void stageNulls(Vector values) {
         long[] flags = borrowWords(runs.rowCount);
         for (int row = 0; row < runs.rowCount; row++) {
@@ -328,12 +373,17 @@ final class RowHistory {
 
     private void stageLane(PrefixLane lane, long[] laneWords) {
         if (!lane.isActive()) {
-            lane.allocateField();
-            updateActiveLanes();
+            activateLane(lane);
         }
         int blockAddress = pool.reserveBlock(runs.rowCount);
         lane.ensureAddresses(pool.getAddressLimit());
         lane.stageWords(laneWords, blockAddress);
+    }
+
+    private void activateLane(PrefixLane lane) {
+        lane.allocateField();
+        lane.ensureAddresses(pool.getAddressLimit());
+        updateActiveLanes();
     }
 
     private void updateActiveLanes() {
@@ -364,23 +414,8 @@ final class RowHistory {
         prefetchRequested();
         for (int i = 0; i < growingRuns.size(); i++) {
             int run = growingRuns.getInt(i);
-            growRing(runs.runKeyIds[run], pool.roundCapacity(computeNextSize(run) + 1));
+            rings.growRing(runs.runKeyIds[run], computeNextSize(run), pool, activeLanes);
         }
-    }
-
-    private void growRing(int keyId, int capacity) {
-        int address = pool.allocateRing(capacity);
-        int size = rings.getSize(keyId);
-        int wrappedCount = Math.max(size - rings.getHeadIndex(keyId), 0);
-        for (PrefixLane lane : activeLanes) {
-            lane.ensureAddresses(pool.getAddressLimit());
-            lane.copyEntries(rings.getAddress(keyId, size), address, wrappedCount);
-            lane.copyEntries(
-                    rings.getAddress(keyId, size - wrappedCount), address + wrappedCount, size + 1 - wrappedCount);
-        }
-        pool.releaseRing(rings.getFirstAddress(keyId), rings.getCapacity(keyId));
-        rings.setExtent(keyId, address, capacity);
-        rings.setCursor(keyId, size, size);
     }
 
     private static long findMaxMagnitude(long[] words, int count) {

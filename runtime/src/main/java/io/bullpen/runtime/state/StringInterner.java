@@ -1,5 +1,6 @@
 package io.bullpen.runtime.state;
 
+import io.bullpen.data.Prefetcher;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -58,6 +59,7 @@ public final class StringInterner {
      * entries is 0. Handling that case in another loop keeps this one free of calls and branches.
      */
     public static boolean tryTranslateCodes(long[] codes, int rowCount, int[] entries, int firstEntry, int[] ids) {
+        Prefetcher.prefetchTable(entries, entries.length, rowCount);
         int signBits = 0;
         for (int row = 0; row < rowCount; row++) {
             ids[row] = entries[firstEntry + (int) codes[row]] - 1;

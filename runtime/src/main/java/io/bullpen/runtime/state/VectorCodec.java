@@ -25,19 +25,26 @@ public final class VectorCodec {
 
     /** Writes the first {@code rowCount} of {@code rows} of {@code source}. */
     public static void writeRows(ByteWriter target, Vector source, int[] rows, int rowCount) {
+        Vector selected = new Vector(source.getType());
+        selected.gather(source, rows, rowCount);
+        writeRows(target, selected, rowCount);
+    }
+
+    /** Writes the first {@code rowCount} rows of {@code source}. */
+    public static void writeRows(ByteWriter target, Vector source, int rowCount) {
         target.writeByte((source.hasMarks() ? MARKED : 0) | (source.isWide() ? WIDE : 0));
-        int[] presentRows = source.hasMarks() ? new int[rowCount] : rows;
-        int presentCount = source.hasMarks() ? writeMarks(target, source.useMarks(), rows, presentRows) : rowCount;
+        long[] presentWords = source.hasMarks() ? new long[rowCount] : source.getWords();
+        int presentCount = source.hasMarks() ? writeMarks(target, source, presentWords) : rowCount;
         TypeKind kind = source.getType().kind();
         if (kind == TypeKind.VARCHAR) {
-            writeStrings(target, source, presentRows, presentCount);
+            writeStrings(target, source.getDictionary(), presentWords, presentCount);
         } else if (kind == TypeKind.DOUBLE || source.isWide()) {
-            writeWords(target, source.getWords(), presentRows, presentCount);
+            writeWords(target, presentWords, presentCount);
         } else {
-            DifferenceCodec.writeWords(target, source.getWords(), presentRows, presentCount);
+            DifferenceCodec.writeWords(target, presentWords, presentCount);
         }
-        for (int i = 0; source.isWide() && i < presentCount; i++) {
-            target.writeVarint(source.getHighWord(presentRows[i]));
+        if (source.isWide()) {
+            writeHighWords(target, source, rowCount);
         }
     }
 
@@ -82,24 +89,29 @@ public final class VectorCodec {
         }
     }
 
-    /** Writes a mark per element of {@code presentRows}, copies the present rows there, and returns their number. */
-    private static int writeMarks(ByteWriter target, byte[] marks, int[] rows, int[] presentRows) {
-        byte[] bytes = target.reserve(presentRows.length);
-        int start = target.getLength();
+    /** Writes a mark per element of {@code presentWords}, copies the words of present rows there, and returns their number. */
+    private static int writeMarks(ByteWriter target, Vector source, long[] presentWords) {
+        byte[] marks = source.useMarks();
+        target.writeBytes(marks, 0, presentWords.length);
         int presentCount = 0;
-        for (int i = 0; i < presentRows.length; i++) {
-            bytes[start + i] = marks[rows[i]];
-            presentRows[presentCount] = rows[i];
-            presentCount += (bytes[start + i] - 1) >>> 31;
+        for (int row = 0; row < presentWords.length; row++) {
+            presentWords[presentCount] = source.getWords()[row];
+            presentCount += (marks[row] - 1) >>> 31;
         }
-        target.setLength(start + presentRows.length);
         return presentCount;
     }
 
-    private static void writeStrings(ByteWriter target, Vector source, int[] rows, int rowCount) {
-        StringDictionary dictionary = source.getDictionary();
+    private static void writeHighWords(ByteWriter target, Vector source, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            if (source.getMark(row) == Vector.PRESENT) {
+                target.writeVarint(source.getHighWord(row));
+            }
+        }
+    }
+
+    private static void writeStrings(ByteWriter target, StringDictionary dictionary, long[] codes, int rowCount) {
         for (int i = 0; i < rowCount; i++) {
-            int code = (int) source.getWords()[rows[i]];
+            int code = (int) codes[i];
             int length = dictionary.getLength(code);
             int start = target.getLength();
             if (length < Long.BYTES) {
@@ -114,9 +126,9 @@ public final class VectorCodec {
         }
     }
 
-    private static void writeWords(ByteWriter target, long[] words, int[] rows, int rowCount) {
+    private static void writeWords(ByteWriter target, long[] words, int rowCount) {
         for (int i = 0; i < rowCount; i++) {
-            target.writeLong(words[rows[i]]);
+            target.writeLong(words[i]);
         }
     }
 }

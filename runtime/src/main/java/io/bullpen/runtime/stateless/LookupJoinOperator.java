@@ -1,5 +1,6 @@
 package io.bullpen.runtime.stateless;
 
+import io.bullpen.data.Prefetcher;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -80,7 +81,9 @@ public final class LookupJoinOperator implements Operator {
         Supplier<Vector> target = borrower.bindVector(column.type());
         return () -> {
             Vector joined = target.get();
-            joined.gather(table.getColumn(columnIndex), matchBuffer.get(), filter.getSelectedCount());
+            Vector source = table.getColumn(columnIndex);
+            Prefetcher.prefetchTable(source.getWords(), source.getWords().length, filter.getSelectedCount());
+            joined.gather(source, matchBuffer.get(), filter.getSelectedCount());
             for (int i = 0; i < unmatchedRows.size(); i++) {
                 joined.setMark(unmatchedRows.getInt(i), Vector.NULL);
             }
@@ -111,6 +114,7 @@ public final class LookupJoinOperator implements Operator {
         });
         return rowCount -> {
             int[] valueIds = cursor.readValueIds();
+            Prefetcher.prefetchTable(matchesByValueId, matchesByValueId.length, rowCount);
             int[] matches = matchBuffer.get();
             for (int row = 0; row < rowCount; row++) {
                 matches[row] = matchesByValueId[valueIds[row]];

@@ -20,6 +20,7 @@ import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.RandomValues;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,6 +92,46 @@ class OverOperatorTest {
             long expected = Arrays.stream(values, Math.max(0, row + 1 - frameRows), row + 1)
                     .sum();
             assertThat(harness.finishStep(STEP).getFirst().getLast()).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void sumsDecimalsWhileTheyGrowFromOneBitTo38Digits() {
+        ColumnReference argument = ARGUMENTS.get(NUMERIC_ARGUMENT_COUNT - 1);
+        Random random = new Random(1);
+        for (int precedingCount : new int[] {0, 2, 30, 31}) {
+            for (Frame.Unit unit : Frame.Unit.values()) {
+                Frame frame = new Frame(unit, precedingCount);
+                StartedCall sum = OverPlans.createCall(AggregateFunction.SUM, argument, frame, 0);
+                StartedCall average = OverPlans.createCall(AggregateFunction.AVG, argument, frame, 0);
+                OperatorHarness<OverOperator> harness = createHarness(sum, average);
+                List<Map<String, Object>> rows = new ArrayList<>();
+                for (int bitCount = 1; bitCount <= 126; bitCount++) {
+                    int first = rows.size();
+                    // Values of one sign just below a power of two bring the sums closest to their limits.
+                    BigInteger limit =
+                            BigInteger.valueOf(random.nextBoolean() ? 1 : -1).shiftLeft(bitCount);
+                    for (int remaining = random.nextInt(1, 50); remaining > 0; remaining--) {
+                        Map<String, Object> row =
+                                new HashMap<>(Map.of(PhysicalOperator.TIME.name(), (long) rows.size()));
+                        BigInteger value = limit.subtract(limit.divide(BigInteger.valueOf(random.nextInt(2, 1000))));
+                        row.put(
+                                argument.name(),
+                                random.nextInt(20) == 0
+                                        ? null
+                                        : new BigDecimal(value, argument.type().scale()));
+                        rows.add(row);
+                    }
+                    harness.feedRows(rows.subList(first, rows.size()));
+                    assertThat(harness.finishStep(STEP))
+                            .isEqualTo(IntStream.range(first, rows.size())
+                                    .mapToObj(index -> Arrays.asList(
+                                            null,
+                                            NaiveFrames.evaluateCall(sum, rows, index),
+                                            NaiveFrames.evaluateCall(average, rows, index)))
+                                    .toList());
+                }
+            }
         }
     }
 
@@ -195,7 +236,7 @@ class OverOperatorTest {
                 OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 5_000), 0));
         Map<String, Object> row = Map.of(INTEGER.name(), 1L << 40);
         harness.feedRows(Collections.nCopies(8_000, row));
-        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(5_000 / Byte.SIZE, 900);
+        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(1_250, 1_550);
         harness.feedRows(Collections.nCopies(10, row));
         assertThat(writeState(harness.getOperator()::writeDelta).length()).isLessThan(300);
     }

@@ -79,8 +79,7 @@ final class DoubleSumAccumulator implements Accumulator {
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
-        store.markAbsentRows(presence, groups, rowCount, partials[0]);
-        store.gatherWords(offset, groups, rowCount, partials[0]);
+        store.gatherOptionalWords(presence, offset, groups, rowCount, partials[0]);
         store.gatherWords(offset + 1, groups, rowCount, partials[1]);
         residues.writePartials(groups, rowCount, new Vector[] {partials[2]});
     }

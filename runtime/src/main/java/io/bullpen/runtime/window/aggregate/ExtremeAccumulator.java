@@ -69,7 +69,8 @@ final class ExtremeAccumulator extends SelectingAccumulator {
         return minimum ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
 
-    private static long findMaximum(long[] words, long orderMask, int start, int end) {
+    /** Returns the largest of the words in [start, end) after an XOR with {@code orderMask}. */
+    static long findMaximum(long[] words, long orderMask, int start, int end) {
         long maximum = Long.MIN_VALUE;
         for (int row = start; row < end; row++) {
             maximum = Math.max(maximum, words[row] ^ orderMask);

@@ -84,11 +84,18 @@ final class FirstLastAccumulator extends SelectingAccumulator {
         partials[2].fillRows(rowCount, position.sequence());
     }
 
+    /** A run is usually in event order, which one vectorized pass confirms. */
     private int findSelectedRow(long[] times, long[] sequences, int start, int end) {
-        int selected = start;
-        for (int row = start + 1; row < end; row++) {
-            long[] words = times[row] == times[selected] ? sequences : times;
-            if ((words[row] ^ orderMask) > (words[selected] ^ orderMask)) {
+        boolean last = orderMask == 0;
+        int selected = last ? end - 1 : start;
+        int othersStart = last ? start : start + 1;
+        if ((times[selected] ^ orderMask)
+                > ExtremeAccumulator.findMaximum(times, orderMask, othersStart, othersStart + end - start - 1)) {
+            return selected;
+        }
+        long[] position = {times[selected] ^ orderMask, sequences[selected] ^ orderMask};
+        for (int row = start; row < end; row++) {
+            if (selectPosition(position, 0, times[row] ^ orderMask, sequences[row] ^ orderMask)) {
                 selected = row;
             }
         }

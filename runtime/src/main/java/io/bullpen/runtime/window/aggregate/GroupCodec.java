@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +24,6 @@ import java.util.stream.Stream;
  * still receives is later than the value, and the start of the pane compares with it as the position would.
  */
 public final class GroupCodec {
-    private static final int[] ALL_ROWS =
-            IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
     private final GroupStore store;
     private final List<SharedAccumulator> accumulators;
@@ -53,7 +50,7 @@ public final class GroupCodec {
             buffer.setLength(0);
             shared.computePartials(groups, groupCount);
             for (Vector partial : listStoredPartials(shared)) {
-                VectorCodec.writeRows(buffer, partial, ALL_ROWS, groupCount);
+                VectorCodec.writeRows(buffer, partial, groupCount);
             }
             target.writeSlice(buffer.toSlice());
         }

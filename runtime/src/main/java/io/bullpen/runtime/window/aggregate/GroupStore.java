@@ -50,11 +50,13 @@ final class GroupStore {
         words[group * getStride() + bit.offset()] |= bit.mask();
     }
 
-    /** Makes row i of {@code target} NULL if {@code bit} is not set in {@code groups[i]}. */
-    void markAbsentRows(PresenceBit bit, int[] groups, int rowCount, Vector target) {
+    /** Is {@link #gatherWords}, and makes row i NULL if {@code bit} is not set in {@code groups[i]}. */
+    void gatherOptionalWords(PresenceBit bit, int offset, int[] groups, int rowCount, Vector target) {
+        long[] targetWords = target.getWords();
         long commonBits = bit.mask();
         for (int row = 0; row < rowCount; row++) {
             commonBits &= getWord(groups[row], bit.offset());
+            targetWords[row] = getWord(groups[row], offset);
         }
         for (int row = 0; commonBits == 0 && row < rowCount; row++) {
             if (!isPresent(bit, groups[row])) {
@@ -139,8 +141,12 @@ final class GroupStore {
     void releaseGroups(int[] groups, int groupCount) {
         for (int i = 0; i < groupCount; i++) {
             resetGroup(groups[i]);
-            usedGroups.clear(groups[i]);
-            searchStart = Math.min(searchStart, groups[i]);
+        }
+        for (int start = 0, end = 1; end <= groupCount; end++) {
+            if (end == groupCount || groups[end] != groups[end - 1] + 1) {
+                releaseEmptyGroups(groups[start], end - start);
+                start = end;
+            }
         }
     }
 

@@ -112,8 +112,7 @@ final class IntegerSumAccumulator implements Accumulator {
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
         Vector sums = partials[0];
-        store.markAbsentRows(presence, groups, rowCount, sums);
-        store.gatherWords(offset, groups, rowCount, sums);
+        store.gatherOptionalWords(presence, offset, groups, rowCount, sums);
         if (partials.length > 1) {
             partials[1].fillRows(rowCount, 0);
         }

@@ -60,8 +60,7 @@ abstract class SelectingAccumulator implements Accumulator {
     }
 
     final void writeValues(int[] groups, int rowCount, Vector target) {
-        store.markAbsentRows(presence, groups, rowCount, target);
-        value.loadValues(groups, rowCount, target);
+        value.loadValues(presence, groups, rowCount, target);
     }
 
     @Override

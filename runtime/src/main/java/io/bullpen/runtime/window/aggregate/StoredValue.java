@@ -60,9 +60,9 @@ final class StoredValue {
         }
     }
 
-    /** Writes the value of {@code groups[i]} to row i of {@code target}, in which absent values are already marked. */
-    void loadValues(int[] groups, int rowCount, Vector target) {
-        store.gatherWords(offset, groups, rowCount, target);
+    /** Writes the value of {@code groups[i]} to row i of {@code target}, or NULL if it lacks {@code presence}. */
+    void loadValues(PresenceBit presence, int[] groups, int rowCount, Vector target) {
+        store.gatherOptionalWords(presence, offset, groups, rowCount, target);
         if (isSingleWord()) {
             return;
         }
