@@ -10,12 +10,12 @@ final class AvroFieldWriter extends FieldWriter {
     private static final String NULL_BRANCH = "\0";
     private static final byte VALUE_BRANCH = 2;
 
-    private final int branchBytes;
+    private final boolean nullable;
     private final long unitNanos;
 
     AvroFieldWriter(Column column) {
         super(column.type(), NULL_BRANCH);
-        branchBytes = column.nullable() ? 1 : 0;
+        nullable = column.nullable();
         unitNanos = AvroSchemas.getUnitNanos(type);
     }
 
@@ -47,7 +47,12 @@ final class AvroFieldWriter extends FieldWriter {
     /** Writes the shortest big-endian two's-complement form, after its length. */
     @Override
     int putDecimal(byte[] target, int index, int row) {
-        return putLeadingWord(target, putPrefix(target, index), words[row], 0);
+        int start = putPrefix(target, index);
+        long word = words[row];
+        int length = countSignificantBytes(word);
+        return length == Long.BYTES
+                ? putLeadingWord(target, start, word, 0)
+                : putBytes(target, start, (toBigEndian(word, length) << Byte.SIZE) | (length << 1), 1 + length);
     }
 
     @Override
@@ -76,8 +81,11 @@ final class AvroFieldWriter extends FieldWriter {
 
     @Override
     int putPrefix(byte[] target, int index) {
+        if (!nullable) {
+            return index;
+        }
         target[index] = VALUE_BRANCH;
-        return index + branchBytes;
+        return index + 1;
     }
 
     /** Divides by constants, which compile to multiplications. */
@@ -94,8 +102,16 @@ final class AvroFieldWriter extends FieldWriter {
 
     /** Writes a decimal's length, which includes {@code followingBytes}, and the significant bytes of {@code word}. */
     private static int putLeadingWord(byte[] target, int index, long word, int followingBytes) {
-        int length = (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(word ^ (word >> 63))) >>> 3;
+        int length = countSignificantBytes(word);
         target[index] = (byte) ((length + followingBytes) << 1);
-        return putBytes(target, index + 1, Long.reverseBytes(word << (Long.SIZE - Byte.SIZE * length)), length);
+        return putBytes(target, index + 1, toBigEndian(word, length), length);
+    }
+
+    private static int countSignificantBytes(long word) {
+        return (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(word ^ (word >> 63))) >>> 3;
+    }
+
+    private static long toBigEndian(long word, int length) {
+        return Long.reverseBytes(word << (Long.SIZE - Byte.SIZE * length));
     }
 }

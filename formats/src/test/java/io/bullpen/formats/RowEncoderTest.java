@@ -85,14 +85,13 @@ class RowEncoderTest {
             RecordPrefixes prefixes = new RecordPrefixes();
             Vector[] leading = Stream.concat(Arrays.stream(keys), Arrays.stream(vectors, 0, leadingCount))
                     .toArray(Vector[]::new);
-            encoder.createPrefixEncoder(leadingCount).encodePrefixes(leading, ROW_COUNT, prefixes);
+            encoder.encodePrefixes(leading, ROW_COUNT, prefixes);
             Vector[] suffix = RandomRows.createVectors(rows.columns.subList(leadingCount, vectors.length), ROW_COUNT);
             for (int i = 0; i < suffix.length; i++) {
                 suffix[i].gather(vectors[leadingCount + i], selected, ROW_COUNT);
             }
             ByteWriter[] actual = {new ByteWriter(0)};
-            encoder.createSuffixEncoder(leadingCount)
-                    .completePrefixes(prefixes, selected, suffix, ROW_COUNT, null, actual);
+            encoder.completePrefixes(prefixes, selected, suffix, ROW_COUNT, null, actual);
             assertThat(actual[0].toSlice().copyBytes())
                     .as("seed %d", seed)
                     .isEqualTo(expected.toSlice().copyBytes());
