@@ -10,12 +10,10 @@ final class AvroFieldWriter extends FieldWriter {
     private static final String NULL_BRANCH = "\0";
     private static final byte VALUE_BRANCH = 2;
 
-    private final boolean nullable;
     private final long unitNanos;
 
     AvroFieldWriter(Column column) {
-        super(column.type(), NULL_BRANCH);
-        nullable = column.nullable();
+        super(column.type(), NULL_BRANCH, column.nullable());
         unitNanos = AvroSchemas.getUnitNanos(type);
     }
 
@@ -31,39 +29,38 @@ final class AvroFieldWriter extends FieldWriter {
 
     @Override
     int putBoolean(byte[] target, int index, int row) {
-        return putBytes(target, putPrefix(target, index), words[row], 1);
+        return putBytes(target, index, words[row], 1);
     }
 
     @Override
     int putInteger(byte[] target, int index, int row) {
-        return ByteWriter.putPaddedVarint(target, putPrefix(target, index), words[row]);
+        return ByteWriter.putPaddedVarint(target, index, words[row]);
     }
 
     @Override
     int putDouble(byte[] target, int index, int row) {
-        return putBytes(target, putPrefix(target, index), words[row], Double.BYTES);
+        return putBytes(target, index, words[row], Double.BYTES);
     }
 
     /** Writes the shortest big-endian two's-complement form, after its length. */
     @Override
     int putDecimal(byte[] target, int index, int row) {
-        int start = putPrefix(target, index);
         long word = words[row];
         int length = countSignificantBytes(word);
         return length == Long.BYTES
-                ? putLeadingWord(target, start, word, 0)
-                : putBytes(target, start, (toBigEndian(word, length) << Byte.SIZE) | (length << 1), 1 + length);
+                ? putLeadingWord(target, index, word, 0)
+                : putBytes(target, index, (toBigEndian(word, length) << Byte.SIZE) | (length << 1), 1 + length);
     }
 
     @Override
     int putWideDecimal(byte[] target, int index, int row) {
-        int lowStart = putLeadingWord(target, putPrefix(target, index), column.getHighWord(row), Long.BYTES);
+        int lowStart = putLeadingWord(target, index, column.getHighWord(row), Long.BYTES);
         return putBytes(target, lowStart, Long.reverseBytes(words[row]), Long.BYTES);
     }
 
     @Override
     int putTimestamp(byte[] target, int index, int row) {
-        return ByteWriter.putPaddedVarint(target, putPrefix(target, index), toEpoch(words[row]));
+        return ByteWriter.putPaddedVarint(target, index, toEpoch(words[row]));
     }
 
     @Override
@@ -81,9 +78,6 @@ final class AvroFieldWriter extends FieldWriter {
 
     @Override
     int putPrefix(byte[] target, int index) {
-        if (!nullable) {
-            return index;
-        }
         target[index] = VALUE_BRANCH;
         return index + 1;
     }

@@ -8,37 +8,36 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 
 /**
- * Writes the values of one column, in chunks of selected rows. A {@link FieldLoop} calls the {@code put} method of the
+ * Writes the values of one column, in chunks of selected rows. A {@link RecordLoop} calls the {@code put} method of the
  * column's type, which returns the index after the field and may change the 8 bytes from there.
  *
  * <p>The strings of a chunk are first <em>packed</em> in a loop of their own, in which the cache misses of the dictionary
  * overlap. A packed string has its encoding in the low 7 bytes of a word, and the encoding's length in the high byte.
  */
 abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
+    /** Measured faster than 256; see journal/record-path-speed.md. */
+    static final int CHUNK_ROWS = 64;
+
     static final long NOT_PACKED = -1;
 
     private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
 
-    /** Up to this length, the longest string of a dictionary is a close enough bound for those of a batch. */
-    private static final int MAX_ASSUMED_LENGTH = 64;
-
     final SqlType type;
+    final boolean hasPrefix;
     Vector column;
     long[] words = {};
 
-    private final FieldLoop loop;
     private final ByteConstant nullField;
     private final long[] packedStrings;
     private int[] rows = {};
-    private int first;
     private boolean plain;
 
-    FieldWriter(SqlType type, String nullField) {
+    FieldWriter(SqlType type, String nullField, boolean hasPrefix) {
+        this.hasPrefix = hasPrefix;
         this.type = type;
         this.nullField = new ByteConstant(nullField);
         column = new Vector(type);
-        loop = FieldLoop.of(getClass(), type.kind());
-        packedStrings = new long[type.kind() == TypeKind.VARCHAR ? StagedRecords.MAX_COUNT : 0];
+        packedStrings = new long[type.kind() == TypeKind.VARCHAR ? CHUNK_ROWS : 0];
     }
 
     /** Returns the most bytes by which a field, apart from the contents of a string, exceeds a NULL field. */
@@ -47,7 +46,7 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
     /** Returns the largest number of bytes that one byte of a string becomes. */
     abstract int getMaxExpansion();
 
-    /** Writes what precedes any value that is not NULL. */
+    /** Writes what precedes any value that is not NULL. Requires {@link #hasPrefix}. */
     abstract int putPrefix(byte[] target, int index);
 
     abstract int putBoolean(byte[] target, int index, int row);
@@ -62,21 +61,20 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
 
     abstract int putTimestamp(byte[] target, int index, int row);
 
-    /** Writes any string, without the prefix. */
+    /** Writes any string. */
     abstract int putEntry(byte[] target, int index, StringDictionary dictionary, int code);
 
     /** Packs the string of {@code length} bytes that starts with {@code firstWord}, or returns {@link #NOT_PACKED}. */
     abstract long packString(long firstWord, int length);
 
-    /** Writes the string of the staged record at {@code recordIndex}. */
-    final int putString(byte[] target, int index, int recordIndex) {
-        int start = putPrefix(target, index);
-        long packed = packedStrings[recordIndex];
+    /** Writes the string of the row {@code rows[selectionIndex]}. */
+    final int putString(byte[] target, int index, int selectionIndex) {
+        long packed = packedStrings[selectionIndex & (CHUNK_ROWS - 1)];
         if (packed == NOT_PACKED) {
-            return putEntry(target, start, column.getDictionary(), (int) words[rows[first + recordIndex]]);
+            return putEntry(target, index, column.getDictionary(), (int) words[rows[selectionIndex]]);
         }
-        ByteWriter.putLong(target, start, packed);
-        return start + (int) (packed >>> LENGTH_SHIFT);
+        ByteWriter.putLong(target, index, packed);
+        return index + (int) (packed >>> LENGTH_SHIFT);
     }
 
     /** Returns true if the row's word alone describes its value. */
@@ -86,27 +84,18 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
 
     final int putNullOrWide(byte[] target, int index, int row) {
         return column.getMark(row) == Vector.PRESENT
-                ? putWideDecimal(target, index, row)
+                ? putWideDecimal(target, hasPrefix ? putPrefix(target, index) : index, row)
                 : nullField.copyTo(target, index);
     }
 
-    /** Starts the first {@code count} of {@code selectedRows}, and returns a bound on the size of their fields. */
-    final int beginBatch(Vector batch, int[] selectedRows, int count) {
+    /** Starts the chunk {@code [first, end)} of {@code selectedRows}, and returns a bound on the size of its fields. */
+    final int beginChunk(Vector batch, int[] selectedRows, int first, int end) {
         column = batch;
         words = batch.getWords();
         plain = batch.isPlain();
         rows = selectedRows;
-        int maxLength = packedStrings.length > 0 ? findMaxLength(count) : 0;
+        int maxLength = packedStrings.length > 0 ? packStrings(words, rows, first, end) : 0;
         return nullField.getLength() + getMaxValueBytes() + getMaxExpansion() * maxLength;
-    }
-
-    /** Appends the field of the selected row at {@code firstIndex + i} to each record i of {@code staged}. */
-    final void appendFields(int firstIndex, StagedRecords staged) {
-        first = firstIndex;
-        if (packedStrings.length > 0) {
-            packStrings(staged.count);
-        }
-        loop.appendFields(this, rows, first, staged.count, staged.bytes, staged.ends);
     }
 
     /** Packs the encoding in the low {@code length} bytes of {@code bytes}, if there is room for it. */
@@ -114,33 +103,23 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
         return (bytes & (-1L >>> Byte.SIZE)) | ((long) length << LENGTH_SHIFT) | ((Long.BYTES - 1 - length) >> 31);
     }
 
-    private int findMaxLength(int count) {
+    /** Returns the length of the longest string. Rows are often in key order, so a repeated string is packed once. */
+    private int packStrings(long[] codes, int[] selectedRows, int first, int end) {
         StringDictionary dictionary = column.getDictionary();
-        if (dictionary.getMaxLength() <= MAX_ASSUMED_LENGTH) {
-            return dictionary.getMaxLength();
-        }
         int maxLength = 0;
-        for (int i = 0; i < count; i++) {
-            if (isWord(rows[i])) {
-                maxLength = Math.max(maxLength, dictionary.getLength((int) words[rows[i]]));
-            }
-        }
-        return maxLength;
-    }
-
-    /** Rows are often in key order, so a repeated string is packed once. */
-    private void packStrings(int count) {
-        StringDictionary dictionary = column.getDictionary();
         long code = -1;
         long packed = NOT_PACKED;
-        for (int i = 0; i < count; i++) {
-            int row = rows[first + i];
-            if (words[row] != code && isWord(row)) {
-                code = words[row];
-                long firstWord = ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset((int) code));
-                packed = packString(firstWord, dictionary.getLength((int) code));
+        for (int i = first; i < end; i++) {
+            int row = selectedRows[i];
+            if (codes[row] != code && isWord(row)) {
+                code = codes[row];
+                int length = dictionary.getLength((int) code);
+                packed =
+                        packString(ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset((int) code)), length);
+                maxLength = Math.max(maxLength, length);
             }
-            packedStrings[i] = packed;
+            packedStrings[i - first] = packed;
         }
+        return maxLength;
     }
 }

@@ -4,10 +4,11 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.formats.RecordLoopGenerator.Part;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.runtime.expression.RowSelector;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends result rows to byte buffers in the {@link io.bullpen.data.EncodedRecords} layout. Selected rows must hold no
  * evaluation error, and NULL only in nullable columns. An instance and those that it creates belong to one thread.
- *
- * <p>Records are built a column at a time in {@link StagedRecords}, and then copied. All schemas thus share a few small
- * loops, which are compiled once and keep their variables in registers.
  */
 public final class RowEncoder {
     /** The writers of the keys, and then those of the columns. */
@@ -25,11 +23,30 @@ public final class RowEncoder {
 
     private final int keyCount;
     private final DataFormat format;
-    private final StagedRecords staged;
+    private final FieldRange allFields;
     private final Vector[] fields;
 
-    public RowEncoder(DataFormat format, List<Column> columns, List<SqlType> keyTypes, StagedRecords staged) {
-        this.staged = staged;
+    /** Encodes the keys and the leading columns of all rows of a batch. */
+    @FunctionalInterface
+    public interface PrefixEncoder {
+        /** Replaces the contents of {@code prefixes}. {@code fields} has the keys, and then the leading columns. */
+        void encodePrefixes(Vector[] fields, int rowCount, RecordPrefixes prefixes);
+    }
+
+    /** Encodes the columns that follow those of a {@link PrefixEncoder}. */
+    @FunctionalInterface
+    public interface SuffixEncoder {
+        /** Is {@link #encodeRows} for all rows of {@code columns}, of which row i follows the prefix {@code prefixRows[i]}. */
+        void completePrefixes(
+                RecordPrefixes prefixes,
+                int[] prefixRows,
+                Vector[] columns,
+                int rowCount,
+                int @Nullable [] partitions,
+                ByteWriter[] targets);
+    }
+
+    private RowEncoder(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
         this.format = format;
         keyCount = keyTypes.size();
         Stream<FieldWriter> keyWriters =
@@ -40,10 +57,11 @@ public final class RowEncoder {
         });
         writers = Stream.concat(keyWriters, columnWriters).toArray(FieldWriter[]::new);
         fields = new Vector[writers.length];
+        allFields = selectFields(Part.RECORD, 0, writers.length);
     }
 
     public static RowEncoder create(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
-        return new RowEncoder(format, columns, keyTypes, new StagedRecords());
+        return new RowEncoder(format, columns, keyTypes);
     }
 
     /** Appends the first {@code count} of {@code rows} to {@code target}. */
@@ -59,77 +77,91 @@ public final class RowEncoder {
             Vector[] keys, Vector[] columns, int[] rows, int count, int @Nullable [] partitions, ByteWriter[] targets) {
         System.arraycopy(keys, 0, fields, 0, keyCount);
         System.arraycopy(columns, 0, fields, keyCount, fields.length - keyCount);
-        stageRows(0, fields, rows, count, first -> {
-            finishValues();
-            staged.appendRecords(rows, first, partitions, targets);
-        });
+        allFields.encodeRows(fields, rows, count, partitions, targets, null, null);
     }
 
-    /** Replaces the contents of {@code prefixes}. {@code leadingFields} has the keys, and then at least one column. */
-    public void encodePrefixes(Vector[] leadingFields, int rowCount, RecordPrefixes prefixes) {
-        prefixes.beginBatch();
-        stageRows(
-                0,
-                leadingFields,
-                RowSelector.Selection.listAllRows(),
-                rowCount,
-                first -> prefixes.addPrefixes(staged, first));
+    public PrefixEncoder createPrefixEncoder(int leadingColumnCount) {
+        FieldRange range = selectFields(Part.PREFIX, 0, keyCount + leadingColumnCount);
+        return (leadingFields, rowCount, prefixes) -> {
+            prefixes.beginBatch();
+            prefixes.finishBatch(range.encodeRows(
+                    leadingFields,
+                    RowSelector.Selection.listAllRows(),
+                    rowCount,
+                    null,
+                    prefixes.targets,
+                    prefixes,
+                    null));
+        };
     }
 
-    /**
-     * Is {@link #encodeRows} for all rows of {@code trailingColumns}, of which row i follows the prefix
-     * {@code prefixRows[i]}.
-     */
-    public void completePrefixes(
-            RecordPrefixes prefixes,
-            int[] prefixRows,
-            Vector[] trailingColumns,
-            int rowCount,
-            int @Nullable [] partitions,
-            ByteWriter[] targets) {
-        int firstField = writers.length - trailingColumns.length;
-        stageRows(firstField, trailingColumns, RowSelector.Selection.listAllRows(), rowCount, first -> {
-            finishValues();
-            prefixes.appendRecords(staged, prefixRows, first, partitions, targets);
-        });
+    public SuffixEncoder createSuffixEncoder(int leadingColumnCount) {
+        FieldRange range = selectFields(Part.SUFFIX, keyCount + leadingColumnCount, writers.length);
+        return (prefixes, prefixRows, columns, rowCount, partitions, targets) -> range.encodeRows(
+                columns, RowSelector.Selection.listAllRows(), rowCount, partitions, targets, prefixes, prefixRows);
     }
 
-    /** Stages the fields from {@code firstField} on in chunks, and passes each chunk's first index in {@code rows}. */
-    private void stageRows(int firstField, Vector[] vectors, int[] rows, int count, IntConsumer chunkConsumer) {
-        int maxFieldBytes = 0;
-        for (int i = 0; i < vectors.length; i++) {
-            maxFieldBytes += writers[firstField + i].beginBatch(vectors[i], rows, count);
+    private FieldRange selectFields(Part part, int first, int end) {
+        FieldWriter[] selected = Arrays.copyOfRange(writers, first, end);
+        return new FieldRange(
+                part,
+                selected,
+                RecordLoopGenerator.getLoop(part, selected, part == Part.SUFFIX ? 0 : keyCount, format));
+    }
+
+    /** Consecutive fields of a record, with their loop. */
+    private static final class FieldRange {
+        private final FieldWriter[] writers;
+        private final RecordLoop loop;
+        private final Part part;
+
+        FieldRange(Part part, FieldWriter[] writers, RecordLoop loop) {
+            this.part = part;
+            this.writers = writers;
+            this.loop = loop;
         }
-        for (int first = 0; first < count; first += staged.count) {
-            staged.beginRecords(count - first, maxFieldBytes);
-            if (firstField == 0) {
-                stageKeys(first);
+
+        /** Runs the {@link RecordLoop} in chunks, and returns a bound on the bytes of any row. */
+        int encodeRows(
+                Vector[] fields,
+                int[] rows,
+                int count,
+                int @Nullable [] partitions,
+                ByteWriter[] targets,
+                @Nullable RecordPrefixes prefixes,
+                int @Nullable [] prefixRows) {
+            int batchMaxBytes = 0;
+            for (int first = 0; first < count; first += FieldWriter.CHUNK_ROWS) {
+                int end = Math.min(count, first + FieldWriter.CHUNK_ROWS);
+                int maxBytes = RecordFraming.MAX_BYTES + (prefixes == null ? 0 : prefixes.maxBytes);
+                for (int i = 0; i < writers.length; i++) {
+                    maxBytes += writers[i].beginChunk(fields[i], rows, first, end);
+                }
+                int runStart = first;
+                while (runStart < end) {
+                    int runEnd = part == Part.RECORD ? end : reserveRun(runStart, end, partitions, targets, maxBytes);
+                    loop.appendRecords(
+                            writers, rows, runStart, runEnd, partitions, targets, maxBytes, prefixes, prefixRows);
+                    runStart = runEnd;
+                }
+                batchMaxBytes = Math.max(batchMaxBytes, maxBytes);
             }
-            stageFields(Math.max(firstField, keyCount), firstField + vectors.length, first);
-            chunkConsumer.accept(first);
+            return batchMaxBytes;
         }
-    }
 
-    private void stageKeys(int first) {
-        if (keyCount == 0) {
-            staged.appendByte(RecordFraming.NULL_LENGTH);
-        } else {
-            staged.skipLength();
-            stageFields(0, keyCount, first);
-            staged.finishKeys();
-        }
-        staged.beginValues();
-    }
-
-    private void stageFields(int firstField, int endField, int first) {
-        for (int field = firstField; field < endField; field++) {
-            writers[field].appendFields(first, staged);
-        }
-    }
-
-    private void finishValues() {
-        if (format == DataFormat.JSON) {
-            staged.appendByte('}');
+        /** Returns the end of the rows from {@code start} on that have one target and fit in it, at least one. */
+        private static int reserveRun(
+                int start, int end, int @Nullable [] partitions, ByteWriter[] targets, int maxBytes) {
+            ByteWriter target = RecordFraming.selectTarget(targets, partitions, start);
+            int limit = Math.min(end, start + (target.reserve(maxBytes).length - target.getLength()) / maxBytes);
+            if (partitions == null) {
+                return limit;
+            }
+            int row = start + 1;
+            while (row < limit && partitions[row] == partitions[start]) {
+                row++;
+            }
+            return row;
         }
     }
 }

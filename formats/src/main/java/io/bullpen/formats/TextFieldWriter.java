@@ -23,7 +23,6 @@ final class TextFieldWriter extends FieldWriter {
             .toArray(ByteConstant[]::new);
 
     private final ByteConstant prefix;
-    private final boolean hasPrefix;
     private final boolean json;
     private final char delimiter;
     /** Characters below this one are escaped. */
@@ -33,10 +32,9 @@ final class TextFieldWriter extends FieldWriter {
     private final StringBuilder text = new StringBuilder();
 
     private TextFieldWriter(SqlType type, String prefix, boolean json) {
-        super(type, json ? prefix + "null" : prefix);
+        super(type, json ? prefix + "null" : prefix, !prefix.isEmpty());
         this.prefix = new ByteConstant(prefix);
         this.json = json;
-        hasPrefix = !prefix.isEmpty();
         delimiter = json ? '"' : '|';
         firstLiteral = json ? ' ' : '\0';
         timestamps = new TimestampFormatter(type);
@@ -67,7 +65,7 @@ final class TextFieldWriter extends FieldWriter {
 
     @Override
     int putBoolean(byte[] target, int index, int row) {
-        return (words[row] != 0 ? TRUE : FALSE).copyTo(target, putPrefix(target, index));
+        return (words[row] != 0 ? TRUE : FALSE).copyTo(target, index);
     }
 
     @Override
@@ -77,26 +75,24 @@ final class TextFieldWriter extends FieldWriter {
 
     @Override
     int putDouble(byte[] target, int index, int row) {
-        return drainText(target, putPrefix(target, index), text.append(Double.longBitsToDouble(words[row])));
+        return drainText(target, index, text.append(Double.longBitsToDouble(words[row])));
     }
 
     @Override
     int putDecimal(byte[] target, int index, int row) {
-        return words[row] == Long.MIN_VALUE
-                ? putWideDecimal(target, index, row)
-                : putNumber(target, putPrefix(target, index), words[row]);
+        return words[row] == Long.MIN_VALUE ? putWideDecimal(target, index, row) : putNumber(target, index, words[row]);
     }
 
     @Override
     int putTimestamp(byte[] target, int index, int row) {
-        int start = putQuote(target, putPrefix(target, index));
+        int start = putQuote(target, index);
         return putQuote(target, timestamps.putTimestamp(target, start, words[row]));
     }
 
     @Override
     int putWideDecimal(byte[] target, int index, int row) {
         BigDecimal value = Decimals.toBigDecimal(column.getHighWord(row), words[row], type.scale());
-        return drainText(target, putPrefix(target, index), text.append(value.toPlainString()));
+        return drainText(target, index, text.append(value.toPlainString()));
     }
 
     @Override
@@ -118,7 +114,7 @@ final class TextFieldWriter extends FieldWriter {
 
     @Override
     int putPrefix(byte[] target, int index) {
-        return hasPrefix ? prefix.copyTo(target, index) : index;
+        return prefix.copyTo(target, index);
     }
 
     private int putQuote(byte[] target, int index) {

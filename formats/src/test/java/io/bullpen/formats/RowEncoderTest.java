@@ -52,11 +52,7 @@ class RowEncoderTest {
             ByteWriter[] actual = {new ByteWriter(0), new ByteWriter(0)};
             RowEncoder.create(format, rows.columns, List.of())
                     .encodeRows(new Vector[0], vectors, selected, selected.length, partitions, actual);
-            for (int i = 0; i < actual.length; i++) {
-                assertThat(actual[i].toSlice().copyBytes())
-                        .as("seed %d", seed)
-                        .isEqualTo(expected[i].toSlice().copyBytes());
-            }
+            assertSameBytes(actual, expected, seed);
         }
     }
 
@@ -79,22 +75,27 @@ class RowEncoderTest {
                     format,
                     rows.columns,
                     Arrays.stream(keys).map(Vector::getType).toList());
-            ByteWriter expected = new ByteWriter();
-            encoder.encodeRows(keys, vectors, selected, ROW_COUNT, expected);
+            int[] partitions = seed % 2 == 0
+                    ? null
+                    : rows.random.ints(ROW_COUNT, 0, 10).map(draw -> draw / 9).toArray();
+            ByteWriter[] expected = {new ByteWriter(), new ByteWriter()};
+            encoder.encodeRows(keys, vectors, selected, ROW_COUNT, partitions, expected);
 
             RecordPrefixes prefixes = new RecordPrefixes();
             Vector[] leading = Stream.concat(Arrays.stream(keys), Arrays.stream(vectors, 0, leadingCount))
                     .toArray(Vector[]::new);
-            encoder.encodePrefixes(leading, ROW_COUNT, prefixes);
+            encoder.createPrefixEncoder(leadingCount).encodePrefixes(leading, ROW_COUNT, prefixes);
             Vector[] suffix = RandomRows.createVectors(rows.columns.subList(leadingCount, vectors.length), ROW_COUNT);
             for (int i = 0; i < suffix.length; i++) {
                 suffix[i].gather(vectors[leadingCount + i], selected, ROW_COUNT);
             }
-            ByteWriter[] actual = {new ByteWriter(0)};
-            encoder.completePrefixes(prefixes, selected, suffix, ROW_COUNT, null, actual);
-            assertThat(actual[0].toSlice().copyBytes())
-                    .as("seed %d", seed)
-                    .isEqualTo(expected.toSlice().copyBytes());
+            ByteWriter[] actual = {new ByteWriter(0), new ByteWriter(0)};
+            int[] selectedPartitions = partitions == null
+                    ? null
+                    : Arrays.stream(selected).map(row -> partitions[row]).toArray();
+            encoder.createSuffixEncoder(leadingCount)
+                    .completePrefixes(prefixes, selected, suffix, ROW_COUNT, selectedPartitions, actual);
+            assertSameBytes(actual, expected, seed);
         }
     }
 
@@ -132,6 +133,14 @@ class RowEncoderTest {
                     .binaryDecoder(RowFormats.encodeRow(rows.drawRow(), rows.columns, DataFormat.AVRO), null);
             new GenericDatumReader<>(schema).read(null, decoder);
             assertThat(decoder.isEnd()).as("seed %d", seed).isTrue();
+        }
+    }
+
+    private static void assertSameBytes(ByteWriter[] actual, ByteWriter[] expected, int seed) {
+        for (int i = 0; i < actual.length; i++) {
+            assertThat(actual[i].toSlice().copyBytes())
+                    .as("seed %d", seed)
+                    .isEqualTo(expected[i].toSlice().copyBytes());
         }
     }
 }

@@ -4,7 +4,6 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
-import io.bullpen.formats.StagedRecords;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -34,7 +33,6 @@ final class OutputSharing {
     private final Map<Encoding, RowEncoder> encoders = new HashMap<>();
 
     private final Map<Routing, Router> routers = new HashMap<>();
-    private final StagedRecords staged = new StagedRecords();
 
     private record Encoding(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {}
 
@@ -112,7 +110,7 @@ final class OutputSharing {
                 plan.query().plan().columns(),
                 plan.keys().stream().map(Expression::type).toList());
         return encoders.computeIfAbsent(
-                encoding, _ -> new RowEncoder(encoding.format(), encoding.columns(), encoding.keyTypes(), staged));
+                encoding, _ -> RowEncoder.create(encoding.format(), encoding.columns(), encoding.keyTypes()));
     }
 
     Router getRouter(Routing routing) {

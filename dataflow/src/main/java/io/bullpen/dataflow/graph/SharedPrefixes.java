@@ -30,7 +30,7 @@ final class SharedPrefixes {
     private final ExpressionScope scope;
     private final List<Expression> expressions;
     private final BoundColumns fields;
-    private final RowEncoder encoder;
+    private final RowEncoder.PrefixEncoder encoder;
     private final Supplier<RecordPrefixes> prefixes;
     private final Supplier<Boolean> encoded;
     private double batchRowCount;
@@ -43,7 +43,7 @@ final class SharedPrefixes {
                         plan.keys().stream(), plan.columns().stream().limit(columnCount))
                 .toList();
         fields = new BoundColumns(expressions, scope);
-        encoder = recordEncoder;
+        encoder = recordEncoder.createPrefixEncoder(columnCount);
         prefixes = scope.getBorrower().bindBuffer(RecordPrefixes.class, RecordPrefixes::new);
         encoded = scope.cachePerBatch(this::tryEncodeBatch);
     }
@@ -71,7 +71,7 @@ final class SharedPrefixes {
     final class View {
         private final BoundColumns suffix;
         private final ResultSizeLimit sizeLimit;
-        private final RowEncoder suffixEncoder;
+        private final RowEncoder.SuffixEncoder suffixEncoder;
         private final Supplier<int[]> prefixRows;
 
         /** {@code prefixRows} supplies the index in the shared batch of each row of {@code queryScope}. */
@@ -86,7 +86,7 @@ final class SharedPrefixes {
                     plan.columns().subList(columnCount, plan.columns().size()), queryScope);
             sizeLimit = new ResultSizeLimit(
                     plan, column -> (expressions.contains(column) ? scope : queryScope).bind(column));
-            suffixEncoder = recordEncoder;
+            suffixEncoder = recordEncoder.createSuffixEncoder(columnCount);
         }
 
         /** Counts a batch of the query, and returns false if the query has to encode it without the prefixes. */
