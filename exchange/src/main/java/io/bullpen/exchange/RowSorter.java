@@ -1,15 +1,18 @@
 package io.bullpen.exchange;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.expression.VectorRows;
 import io.bullpen.runtime.state.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -30,13 +33,14 @@ final class RowSorter {
 
     private static final int MAX_RETAINED_KEY_BYTES = 64 << 20;
 
-    /** Keys with this many rows in a step precede the others, so that their batches have long {@link io.bullpen.runtime.Runs}. */
+    /** Keys with this many rows in a step precede the others, so that their batches have long {@link Runs}. */
     private static final int MIN_FREQUENT_KEY_ROWS = 32;
 
     private final Vector[] keys;
     private final Vector times;
     private final Vector sequences;
     private final boolean assignsSequences;
+    private final List<TieBreaker> tieBreakers;
     private final IntComparator comparator;
     private final KeyTable keyTable;
     private long[] entries = {};
@@ -46,6 +50,41 @@ final class RowSorter {
     private int[] spareOrder = {};
     private int stepKeyCount;
 
+    private record TieBreaker(SortKey key, Vector values) implements IntComparator {
+        @Override
+        public int compare(int left, int right) {
+            boolean leftPresent = values.getMark(left) == Vector.PRESENT;
+            boolean rightPresent = values.getMark(right) == Vector.PRESENT;
+            if (!leftPresent || !rightPresent) {
+                return key.nullsFirst()
+                        ? Boolean.compare(leftPresent, rightPresent)
+                        : Boolean.compare(rightPresent, leftPresent);
+            }
+            return key.descending()
+                    ? VectorRows.compareValues(values, right, values, left)
+                    : VectorRows.compareValues(values, left, values, right);
+        }
+
+        boolean hasOrderedWords() {
+            return !values.isWide() && values.getType().kind() != TypeKind.VARCHAR;
+        }
+
+        /** Returns a word per row, such that a row with a smaller word comes first. Requires {@link #hasOrderedWords}. */
+        long[] computeOrderedWords(int rowCount) {
+            long magnitudeMask = values.getType().kind() == TypeKind.DOUBLE ? Long.MAX_VALUE : 0;
+            long directionMask = key.descending() ? -1 : 0;
+            long markedWord = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+            long[] orderedWords = new long[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                long word = values.getWords()[row];
+                orderedWords[row] = values.getMark(row) == Vector.PRESENT
+                        ? word ^ ((word >> 63) & magnitudeMask) ^ directionMask
+                        : markedWord;
+            }
+            return orderedWords;
+        }
+    }
+
     /** Creates a sorter for the vectors that {@code columns} returns, which are refilled for every step. */
     RowSorter(PhysicalOperator.MergeOrder plan, Function<Expression, Vector> columns) {
         keys = plan.keys().stream().map(columns).toArray(Vector[]::new);
@@ -54,10 +93,11 @@ final class RowSorter {
         keyTable = new KeyTable(plan.keys().stream().map(Expression::type).toList());
         assignsSequences = !plan.tieBreakers().isEmpty();
         IntComparator combined = assignsSequences ? this::compareTimes : this::comparePositions;
-        for (SortKey key : plan.tieBreakers()) {
-            Vector values = columns.apply(key.expression());
-            IntComparator next = (left, right) -> compareValues(key, values, left, right);
-            combined = combined.thenComparing(next);
+        tieBreakers = plan.tieBreakers().stream()
+                .map(key -> new TieBreaker(key, columns.apply(key.expression())))
+                .toList();
+        for (IntComparator tieBreaker : tieBreakers) {
+            combined = combined.thenComparing(tieBreaker);
         }
         comparator = combined;
     }
@@ -100,7 +140,7 @@ final class RowSorter {
 
     /** Fills {@code entries} and returns the width of their time field. */
     private int packEntries(int[] keyIds, int rowCount, int rowBits) {
-        long[] timeWords = times.getWords();
+        long[] timeWords = chooseTimeWords(rowCount);
         long minTime = Long.MAX_VALUE;
         long maxTime = Long.MIN_VALUE;
         for (int row = 0; row < rowCount; row++) {
@@ -114,6 +154,15 @@ final class RowSorter {
             entries[row] = ((((long) keyIds[row] << timeBits) | time) << rowBits) + row;
         }
         return timeBits;
+    }
+
+    /** The results of one window have one time, so their first tie breaker takes its bits. */
+    private long[] chooseTimeWords(int rowCount) {
+        return assignsSequences
+                        && tieBreakers.getFirst().hasOrderedWords()
+                        && Runs.findRunEnd(times.getWords(), 0, rowCount) == rowCount
+                ? tieBreakers.getFirst().computeOrderedWords(rowCount)
+                : times.getWords();
     }
 
     /** Performs one stable counting sort. The digits with at least {@code minLeadingRows} rows precede the others. */
@@ -187,19 +236,6 @@ final class RowSorter {
         return byTime != 0
                 ? byTime
                 : Long.compare(sequences.getWords()[left], sequences.getWords()[right]);
-    }
-
-    private static int compareValues(SortKey key, Vector values, int left, int right) {
-        boolean leftPresent = values.getMark(left) == Vector.PRESENT;
-        boolean rightPresent = values.getMark(right) == Vector.PRESENT;
-        if (!leftPresent || !rightPresent) {
-            return key.nullsFirst()
-                    ? Boolean.compare(leftPresent, rightPresent)
-                    : Boolean.compare(rightPresent, leftPresent);
-        }
-        return key.descending()
-                ? VectorRows.compareValues(values, right, values, left)
-                : VectorRows.compareValues(values, left, values, right);
     }
 
     /** Returns the number of bits of the unsigned {@code value}. */

@@ -96,6 +96,26 @@ class ExchangeOperatorTest {
                         createRow(2L, 9.0, "a", -1L));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void ranksManyResultsOfOneWindow(boolean descending, boolean nullsFirst) {
+        Random random = new Random(1);
+        var order = new MergeOrder(List.of(), List.of(new SortKey(SCORE, descending, nullsFirst)));
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, order), List.of(TIME, SCORE, SEQUENCE), 1);
+        List<Double> scores = Stream.generate(() -> random.nextInt(50) == 0 ? null : random.nextGaussian())
+                .limit(5000)
+                .toList();
+        harness.sendBatch(
+                0, scores.stream().map(score -> createRow(1L, score, -1L)).toList());
+        Comparator<Double> byValue = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
+        assertThat(harness.finishStep().getFirst().stream()
+                        .map(row -> row.get(1))
+                        .toList())
+                .isEqualTo(scores.stream()
+                        .sorted(nullsFirst ? Comparator.nullsFirst(byValue) : Comparator.nullsLast(byValue))
+                        .toList());
+    }
+
     @Test
     void keepsRowsInTheirTaskWithoutRouting() {
         var harness = new ExchangeHarness(new Exchange(null, null), List.of(NAME), 3);

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * value and stored in an array. NULL and each error count as values. The IDs start again at 0 when the column's
  * dictionary is replaced, which bounds those arrays.
  */
-public final class DistinctStrings {
+final class DistinctStrings {
     private static final int MARK_COUNT = Byte.MAX_VALUE + 1;
 
     private final ExpressionScope scope;
@@ -36,8 +36,8 @@ public final class DistinctStrings {
 
     /** Computes and stores a function of the values that it has not seen. */
     @FunctionalInterface
-    public interface NewValueListener {
-        /** Handles {@link #getNewValues}, whose IDs start at {@code firstValueId}. At 0, all earlier IDs are void. */
+    interface NewValueListener {
+        /** Handles the new values, whose IDs start at {@code firstValueId}. At 0, all earlier IDs are void. */
         void onNewValues(int firstValueId, int valueCount);
     }
 
@@ -47,20 +47,15 @@ public final class DistinctStrings {
         batchValueIds = scope.cachePerBatch(() -> assignValueIds(valueIdBuffer.get()));
     }
 
-    public Cursor openCursor(NewValueListener listener) {
+    Cursor openCursor(NewValueListener listener) {
         return new Cursor(listener);
-    }
-
-    /** Returns the values of the current call to a {@link NewValueListener}. */
-    public Vector getNewValues() {
-        return newValues;
     }
 
     Vector readColumn() {
         return column.read();
     }
 
-    /** Binds an expression of the column to {@link #getNewValues}. */
+    /** Binds an expression of the column to the values of the current call to a {@link NewValueListener}. */
     ColumnReader bindOverNewValues(Expression expression) {
         return newValueScope.bind(expression);
     }
@@ -133,7 +128,7 @@ public final class DistinctStrings {
     }
 
     /** Tracks which values one listener has seen. */
-    public final class Cursor {
+    final class Cursor {
         private final NewValueListener listener;
         private long seenRestartCount;
         private int seenValueCount;
@@ -143,7 +138,7 @@ public final class DistinctStrings {
         }
 
         /** Returns the value ID of each row of the current batch, after the listener has seen all of the values. */
-        public int[] readValueIds() {
+        int[] readValueIds() {
             int[] result = batchValueIds.get();
             if (seenRestartCount != restartCount) {
                 seenRestartCount = restartCount;

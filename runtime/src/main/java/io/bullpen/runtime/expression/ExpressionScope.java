@@ -96,7 +96,7 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     }
 
     /** Returns the distinct values of a VARCHAR expression. */
-    public DistinctStrings bindDistinctStrings(Expression expression) {
+    DistinctStrings bindDistinctStrings(Expression expression) {
         ColumnReader reader = bind(expression);
         return distinctStrings.computeIfAbsent(
                 expression, _ -> new DistinctStrings(this, reader, borrower.bindIndexArray()));

@@ -17,7 +17,7 @@ final class InKernel implements Kernel {
     @Override
     public void computeBatch(Vector[] arguments, int rowCount, Vector result) {
         matches = IntArrays.grow(matches, rowCount, 0);
-        members.findRows(arguments, rowCount, matches, 0);
+        members.findRows(arguments, rowCount, matches);
         for (int row = 0; row < rowCount; row++) {
             VectorRows.setBoolean(result, row, matches[row] != RowIndex.NO_MATCH);
         }

@@ -8,10 +8,10 @@ import java.util.function.Supplier;
 
 /** Selects the TRUE rows of a BOOLEAN column, and reports its errors. */
 final class PredicateSelector implements RowSelector {
-    /** A vectorized search for the next TRUE row costs as much as a plain loop over this many rows. */
-    private static final int ROWS_PER_SEARCH = 32;
+    /** A vectorized search for the end of a run costs as much as a plain loop over this many rows. */
+    private static final int ROWS_PER_SEARCH = 24;
 
-    private static final int MIN_SEARCH_COUNT = 4;
+    private static final int MIN_SEARCH_COUNT = 8;
 
     private final ColumnReader predicate;
     private final BufferPool.Borrower borrower;
@@ -45,16 +45,19 @@ final class PredicateSelector implements RowSelector {
         rowBorrower.returnBuffers();
     }
 
-    /** Searches for each TRUE row while they are rare, as in an alert, and otherwise has no branch per row. */
+    /** Skips or copies whole runs while they are long, as in an alert, and otherwise has no branch per row. */
     private static int selectPlain(long[] conditions, int rowCount, int[] rows) {
         int count = 0;
         int row = 0;
-        while (row < rowCount && count < MIN_SEARCH_COUNT + row / ROWS_PER_SEARCH) {
-            if (conditions[row] == 0) {
-                row = Runs.findRunEnd(conditions, row, rowCount);
-            } else {
-                rows[count++] = row++;
+        for (int searchCount = 0;
+                row < rowCount && searchCount < MIN_SEARCH_COUNT + row / ROWS_PER_SEARCH;
+                searchCount++) {
+            int end = Runs.findRunEnd(conditions, row, rowCount);
+            if (conditions[row] != 0) {
+                System.arraycopy(Selection.listAllRows(), row, rows, count, end - row);
+                count += end - row;
             }
+            row = end;
         }
         for (; row < rowCount; row++) {
             rows[count] = row;

@@ -28,12 +28,12 @@ public final class RowIndex {
         }
     }
 
-    /** Writes, from {@code matches[offset]} onward, the indexed row that equals each row of {@code probes}, or NO_MATCH. */
-    public void findRows(Vector[] probes, int rowCount, int[] matches, int offset) {
+    /** Writes to {@code matches} the indexed row that equals each row of {@code probes}, or NO_MATCH. */
+    public void findRows(Vector[] probes, int rowCount, int[] matches) {
         probeHashes = LongArrays.grow(probeHashes, rowCount, 0);
         Hashing.hashRows(probes, rowCount, probeHashes);
         for (int row = 0; row < rowCount; row++) {
-            matches[offset + row] = slots[findSlot(probes, row, probeHashes[row])];
+            matches[row] = slots[findSlot(probes, row, probeHashes[row])];
         }
     }
 

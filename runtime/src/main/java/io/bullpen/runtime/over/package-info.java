@@ -14,5 +14,8 @@
  * <p>A <em>block</em> is a batch or, if there is a RANGE frame, a whole step. A <em>run</em> is the adjacent rows of one
  * key in a block. A <em>position</em> is a row index of the block, extended downward into the history of a run's key:
  * if a run starts at row 5, then its positions 4, 3, ..., -1, ... are the rows that the key had before the block.
+ *
+ * <p>A block of short runs computes an address per row in {@code BlockAddresses}. One of long runs, which is what frequent
+ * keys yield, computes a few {@code RingSegments} per run instead.
  */
 package io.bullpen.runtime.over;

@@ -1,22 +1,18 @@
 package io.bullpen.runtime.stateless;
 
 import io.bullpen.data.Prefetcher;
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.expression.DistinctStrings;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowIndex;
 import io.bullpen.runtime.expression.RowSelector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +29,7 @@ public final class LookupJoinOperator implements Operator {
     private final PhysicalOperator.LookupJoin join;
     private final BoundColumns keyColumns;
     private final LookupTable table;
-    private final BatchConsumer matcher;
+
     private final FilterOperator filter;
     /** The table row of each input row, and after selection that of each output row. */
     private final Supplier<int[]> matchBuffer;
@@ -41,7 +37,7 @@ public final class LookupJoinOperator implements Operator {
     private final Supplier<int[]> selectionBuffer;
     private final BufferPool.Borrower borrower;
     private final IntArrayList unmatchedRows = new IntArrayList();
-    private int[] matchesByValueId = {};
+
     private final SequencedSet<String> droppedKeys = new LinkedHashSet<>();
     private long droppedCount;
     private boolean sampleRequested = true;
@@ -55,10 +51,6 @@ public final class LookupJoinOperator implements Operator {
         selectionBuffer = borrower.bindIndexArray();
         keyColumns = new BoundColumns(join.keys(), input);
         filter = new FilterOperator(input, join.outer() ? this::selectAllRows : this::selectMatchedRows, downstream);
-        Expression firstKey = join.keys().getFirst();
-        matcher = join.keys().size() == 1 && firstKey.type().kind() == TypeKind.VARCHAR
-                ? createStringMatcher(input.bindDistinctStrings(firstKey))
-                : createRowMatcher(keyColumns);
     }
 
     /** Returns what an inner join has dropped so far. Each call lets the next batch that drops rows sample their keys. */
@@ -98,28 +90,9 @@ public final class LookupJoinOperator implements Operator {
 
     @Override
     public void acceptBatch(int rowCount) {
-        matcher.acceptBatch(rowCount);
+        table.findRows(keyColumns.readVectors(), rowCount, matchBuffer.get());
         filter.acceptBatch(rowCount);
         borrower.returnBuffers();
-    }
-
-    private BatchConsumer createRowMatcher(BoundColumns keys) {
-        return rowCount -> table.getIndex().findRows(keys.readVectors(), rowCount, matchBuffer.get(), 0);
-    }
-
-    private BatchConsumer createStringMatcher(DistinctStrings keys) {
-        DistinctStrings.Cursor cursor = keys.openCursor((firstValueId, valueCount) -> {
-            matchesByValueId = IntArrays.grow(matchesByValueId, firstValueId + valueCount);
-            table.getIndex().findRows(new Vector[] {keys.getNewValues()}, valueCount, matchesByValueId, firstValueId);
-        });
-        return rowCount -> {
-            int[] valueIds = cursor.readValueIds();
-            Prefetcher.prefetchTable(matchesByValueId, matchesByValueId.length, rowCount);
-            int[] matches = matchBuffer.get();
-            for (int row = 0; row < rowCount; row++) {
-                matches[row] = matchesByValueId[valueIds[row]];
-            }
-        };
     }
 
     private RowSelector.Selection selectMatchedRows(int rowCount) {

@@ -1,11 +1,15 @@
 package io.bullpen.runtime.stateless;
 
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.expression.RowIndex;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a reference table as columns, with an index of its primary key. The joins of a task share it. */
@@ -13,6 +17,9 @@ public final class LookupTable {
     private final ReferenceRows rows;
     private final Vector[] columns;
     private final RowIndex index;
+
+    /** The joins after different filters of one input share a dictionary, and so one array that stays in the cache. */
+    private final Map<StringDictionary, StringMatches> matchesByDictionary = new WeakHashMap<>();
 
     public LookupTable(ReferenceTable table, ReferenceRows rows) {
         this.rows = rows;
@@ -39,7 +46,14 @@ public final class LookupTable {
         return columns[columnIndex];
     }
 
-    RowIndex getIndex() {
-        return index;
+    /** Writes the table row with each row's key to {@code matches}, or {@link RowIndex#NO_MATCH}. */
+    void findRows(Vector[] keys, int rowCount, int[] matches) {
+        if (keys.length == 1 && keys[0].getType().kind() == TypeKind.VARCHAR) {
+            matchesByDictionary
+                    .computeIfAbsent(keys[0].getDictionary(), _ -> new StringMatches(index))
+                    .findRows(keys[0], rowCount, matches);
+        } else {
+            index.findRows(keys, rowCount, matches);
+        }
     }
 }
