@@ -95,7 +95,7 @@ The answers were: checkpoints yes and latency almost; mostly the brokers and the
 | F | the grid; 6 brokers of 8 cores | Reported p99 rose to 37 s, but the log showed steps at most 6 s old. The benchmark's one consumer was behind, and the client stalled for seconds at a time, probably while its heap grew. |
 | G | four consumers, a fixed client heap, no full collections at start-up | p99 of 3.3 to 5.4 s. Five rounds took 0.7 s, and the median commit 323 ms. Source lag was often zero while latency rose: the generator was limited to 4 MiB per round of replication. |
 | H | 15 brokers of 4 cores, larger appends and result batches, steps of 320 ms aligned to seconds, fewer pings | p99 of 1.9 to 3.1 s; median commit 162 ms. After the pause the engine was current within about 10 s, but the client's network was full, and reported latency rose to 47 s. |
-| I | the client consumes 100 of the 300 queries | The run in `docs/scale.md`. Median commit 90 ms. |
+| I | the client consumes 100 of the 300 queries | Verified. Worst p99 2,195 ms, median commit 90 ms, drain after a pause 17 to 19 s. |
 
 F, G and H were stopped once their logs had been read, and are **not verified**. The changes within a row were not timed
 separately. The round cost 177 core-hours, of which 33 were charged for a request that got no machines. A run on 1,000
@@ -131,3 +131,50 @@ The questions:
    cluster at a fifth of the rate puts the same load on each node, and can run the variants side by side.
 2. On 200 workers, do the latency, the drain time and the latency with checkpoints now meet their targets?
 3. Does one coordinator start, checkpoint and recover 1,000 nodes, and with which latency?
+
+### JVM options on one core
+
+36 workers ran one job at 400,000 events/s, a quarter with each set of options (fbfb49d, sample verified). The cells are medians
+over the workers.
+
+| options | time in stages, 0 to 20 s | 150 to 210 s | CPU, s | C2, s | transport thread, s | collections: count, median pause |
+| --- | --- | --- | --- | --- | --- | --- |
+| parallel collector (default) | 17% | 6.7% | 88 | 31 | 12 | 10, 17 ms |
+| serial collector, 96 MB young generation | 19% | 7.3% | 93 | 32 | 12 | 59, 7 ms |
+| ZGC | 23% | 9.8% | 109 | 33 | 15 | |
+| C1 only | 12% | 15.3% | 133 | 0 | 79 | 11, 19 ms |
+
+I had expected C1 alone to win, because C2 is a third of all CPU time. It costs the transport thread seven times as much,
+probably because the JDK's AES-GCM is fast only with C2. The default stayed.
+
+The brokers' collections took at most 49 ms here. In a run on one machine, however, a broker made a full collection of 329 ms
+because its compiled code had grown, and every C1 worker made one too. `SweeperThreshold=60` raises that limit. In the next
+large run, no node paused for over 250 ms after the warm-up. Whether this caused the stall of run I remains unknown.
+
+The premise of this experiment was wrong for the brokers. Three of them do not get a fifth of the load: the number of
+partitions is the same, and a smaller cluster takes twice as many steps. The median commit took 606 ms, so the run's latency says
+nothing.
+
+### 200 workers
+
+`docs/scale.md` has the run. The worst p99 fell from 2,195 to 1,493 ms, and the drain time from 17 s to at most 9 s. These gains
+are not separated. Besides the checkpoint schedule, the sink's limit and a faster compressor, the run had 26 brokers in place
+of 15, and the client timed 50 queries in place of 95. Recovery from a kill took 9 s, against 6.3 s before; I did not examine why.
+
+### 1,000 nodes
+
+Reading the code before the run found two limits. At five heartbeats per worker and second, the coordinator would have
+needed all of its control thread; the interval now grows with the workers, which cuts its simulated traffic from 3,146 to 654 kB/s
+and lengthens simulated recovery from 1.6 to 4.0 s. The link timeout grew only above 100 links, which no worker has had since the
+grid. The run then had no generation except those of the start and the kill.
+
+It missed 2 s by a third. In task 0, a step's source stage ended 310 ms after its watermark, and each of the five rounds took
+another 115 ms, of which the task computed for 1 to 17 ms. The rest is the slowest of 971 nodes, twice per round. Before that, a
+row waits up to 500 ms for its step. The source stage took 49 ms, where it takes 10 to 30 ms with 200 receivers.
+
+The options that remain are fewer rounds, since split keys cost two of the five, and using fewer tasks than there are workers,
+since 200 already have far more capacity than the job needs. The second would meet the target by leaving 770 machines idle, and
+answers none of the questions, so I did not build it.
+
+The run cost 435 core-hours, where I had estimated 280: starting 771 machines took 11 minutes, and all were charged from the
+first. It was not repeated. Its sample happened to be three selective queries, and so is small.

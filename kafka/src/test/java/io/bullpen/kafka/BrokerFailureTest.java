@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.broker.BrokerSettings;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogAppender;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.kafka.client.RetryPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +44,21 @@ import org.junit.jupiter.api.io.TempDir;
 class BrokerFailureTest {
     @TempDir
     Path directory;
+
+    @Test
+    void reportsMissingBrokersAsUnavailableAndNotAsARefusal() {
+        BrokerSettings settings = BrokerSettings.forLoopback(directory, 1)
+                .getFirst()
+                .withProperties(Map.of("default.replication.factor", "3"));
+        try (var _ = new TestCluster(List.of(settings));
+                var log = new KafkaLogService(
+                        settings.getAddress(), Map.of(), new RetryPolicy(Duration.ofSeconds(1), Duration.ZERO))) {
+            TestCluster.assertFails(
+                    log.createTopic("replicated", 1, Map.of()),
+                    LogException.Reason.UNAVAILABLE,
+                    "replication factor of 3");
+        }
+    }
 
     @Test
     void writesExactlyOnceWhileLeadersAndCoordinatorsMove() {

@@ -130,7 +130,7 @@ class NettyTransportTest {
     }
 
     @Test
-    void sendsNoMorePingsOnThousandLinksThanOnHundred() {
+    void lengthensThePingIntervalWithTheSquareOfTheLinkCount() {
         TransportSettings settings = TransportSettings.of(HOST, 0, HOST, null);
         assertThat(settings.computePingIntervalNanos(1)).isEqualTo(500_000_000);
         assertThat(settings.computePingIntervalNanos(32)).isEqualTo(500_000_000);
