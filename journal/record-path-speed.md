@@ -1,0 +1,115 @@
+# CPU time between Kafka's bytes and columns
+
+## Problem
+
+The main job cost 1,184 ns per event against a goal of 1,000. Of those, 184 were lz4, 176 the Avro codecs, 112 record batches
+and the Kafka client, and 63 readers and steps. The aim was to remove 150.
+
+## Method
+
+The 8-core AMD EPYC VM was shared with other builds, and the same code varied by 50% between runs. So the variants run in one
+JVM, each in a class loader of its own, and take turns every few dozen milliseconds. Figures are thread CPU time, as the sum of
+each step's best pass. Compare only within a row.
+
+## Result
+
+One profile per build of `bench --preload --duration 20s --workers 1 --threads 2`, with all processes on two cores. It covers
+the worker's whole life, in ns per event. The later run compared 1,146,260 rows of 12 queries with the reference, and they were equal.
+
+| code | 99210c3 | 03df332 |
+| --- | --- | --- |
+| decompressing, decoding and classifying source records | 187 | 117 |
+| framing and compressing results | 181 | 121 |
+| encoding and routing results | 123 | 92 |
+| Kafka client threads, unchanged | 85 | 89 |
+| whole worker, including changes to the operators | 1,868 | 1,494 |
+
+The first three rows fell by 161 ns. These are single runs an hour apart. The ratios of the alternating measurements below
+give about 150 ns for the same rows.
+
+## Compression
+
+A third of the results come from one query, and nearly all are grouped by key and ordered by time. In a sample of moving
+averages, 82% of the records had their predecessor's length and repeated exactly two parts of it: a prefix, and the high bytes of
+the time. `AdjacentRecordCompressor` therefore compares a record only with its predecessor, and writes LZ4 sequences straight from
+the encoder's bytes, without a framed copy or a hash table. [An earlier entry](output-compression.md) rejected that design for an
+estimated gain of 5%. The gain is indeed about that, and it was the largest one left here.
+
+Prototypes, on moving averages of 34.5 bytes with their framing. Each pair is from one run:
+
+| variant | library, ns per row | variant | bytes per row, against 18.16 |
+| --- | --- | --- | --- |
+| framed records in the cache: the library with acceleration 4 | 41.5 | 34.8 | 19.47 |
+| comparing and emitting in one loop | 41.5 | 29.6 | 19.29 |
+| a bit mask per record first, so that branches resolve early | 41.5 | 22.6 | 19.29 |
+| a further pass that lists the matches without branches | 41.5 | 24.6 | 19.29 |
+| from memory, with framing: masks, and one general loop that also frames | 55.2, 49.4 | 31.6, 23.5 | 19.35 |
+| a loop without calls for records with two matches (kept) | 62.6, 47.9 | 25.6, 20.1 | 19.46 |
+
+It is poor for window results, whose key changes in every row: 42.8 bytes against the library's 31.7. So one record in a hundred
+goes through both compressors, and a topic stays with the library while the other is over 12.5% larger. The first version sampled
+single blocks. A test with chunks of 150 records then came out 25% larger than with the stock client, because the library gains
+from merging such chunks. A sample now spans all that the library compresses together.
+
+The whole `BatchEncoder`, on results recorded from `bench-graph` (aa06166):
+
+| results | ns per row | bytes per row |
+| --- | --- | --- |
+| `standard.sql`, two runs | 55.4 -> 30.7, 59.5 -> 33.0 | 19.61 -> 20.75 |
+| the same as JSON | **106 -> 113** | 24.94 -> 24.94 |
+| sensors | **60 -> 64** | 17.40 -> 17.56 |
+| payments | **70 -> 74** | 22.86 -> 23.02 |
+
+The last three rows pay for a separate pass that finds the records' boundaries. A prefetch loop before it gave 127 -> 119 for JSON
+and 32.5 -> 32.3 for the main job, and was not kept. Acceleration 4 would take window rows from 103 to 64 ns, but makes them 11% larger.
+
+A trap in measuring: outside the system class loader, `LZ4Factory.fastestInstance` silently returns the Java implementation,
+which made the old code look twice as slow. Workers use the native one.
+
+## Reading
+
+Strings were 76 of the reader's 187 ns: a hash of two multiplications, and three dependent cache misses per lookup. The reader now
+decodes up to 256 records at a time, and looks strings below 16 bytes up in a direct-mapped cache with one or two words per slot.
+Rows after a late or rejected record are moved up within those 256.
+
+These times per record run from an lz4 batch to rows in the `RowBuffer`, without watermarks and sampling:
+
+| variant | trades | trades as JSON | sensors, no strings | payments |
+| --- | --- | --- | --- | --- |
+| 256 records at a time, and a cache for strings below 8 bytes | 118 -> 85 | 261 -> 214 | **95 -> 117** | **191 -> 214** |
+| the same, with Avro decoded a column at a time | 111 -> 90 | | **105 -> 124** | |
+| a record at a time, index in a register, cache below 16 bytes, short-varint path in the cursor (kept) | 118 -> 84 | 261 -> 216 | 95 -> 83 | 191 -> 117 |
+
+The three changes of the last row were not measured apart, but sensors has no strings, so it shows the first and the last.
+
+I guessed that a record's fields wait for each other's lengths, and that a loop per column would hide that. It was slower in the same
+run, 90 against 80 ns. It is in b824228, and 5550a2e removes it. I also suspected that the VM makes loads wait for the addresses of
+earlier stores. A C loop took 0.7 ns per iteration either way.
+
+The cache costs up to 1 MB per string column and reader, or 2 MB if a string has 8 bytes or more. Columns of longer strings pass through
+it without any hit, which was not measured.
+
+## Encoding
+
+The compiled loop that appends one decimal to a shared prefix had about 170 instructions per row, a large part of them spills.
+These are profile samples of `ResultOutput` in one task with 500,000 events/s and 10,000 symbols. All checksums were equal.
+Treat 5% as noise.
+
+| variant | `standard.sql` | as JSON | `firehose.sql`, 40,000 events/s |
+| --- | --- | --- | --- |
+| loops written by hand for this schema, as a bound | 1,132 -> 875, 693 -> 566 | | |
+| no call in the loop: it returns when a buffer is full | 1,040 -> 1,069 | | |
+| a column at a time in scratch regions (90818b9, removed by 03df332) | 892 -> 946, 703 -> 715 | 863 -> 1,030 | 544 -> 618 |
+| the same, with a prefetch of the targets, the prefixes, or both | 703 -> 723, 726, 748 | | |
+| one target per run of rows, no code for absent union branches, one store per decimal | 693 -> 653 | 770 -> 739 | 567 -> 561 |
+| the same, in chunks of 64 rows instead of 256 (kept) | 693 -> 601 | 770 -> 745 | 567 -> 546 |
+
+In `firehose.sql`, the part that completes prefixes rose from 232 to 275, probably because its runs of one partition are short.
+C2 took 845 ms for the `formats` package before, 579 ms with a column at a time, and **1,075 ms** with the kept variant, in one run each.
+
+## What remains
+
+- The library still takes 38 ns per event, mostly for window results.
+- Classifying a decoded record costs about 15 ns, and could become a few loops over arrays.
+- The Kafka client and the gathers before the encoders are unchanged. In one run, about a quarter of C2's elapsed time went to code that
+  runs once per request, such as `NetworkClient.poll`, much of it after the last event. Keeping that code out of C2 was not tried.
