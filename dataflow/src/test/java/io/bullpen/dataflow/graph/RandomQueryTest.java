@@ -22,11 +22,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Compares the engine, the reference executor and DuckDB on random schemas, rows and queries. Each seed also draws the
  * strategies, split keys, steps, task counts, restores and plan changes. {@code -DfirstSeed=N} and {@code -DseedCount=N}
- * select other seeds.
+ * select other seeds, and {@code -DrowCount=N} gives the long runs of a key that vectorized loops need.
  */
 class RandomQueryTest {
     private static final int QUERY_COUNT = 24;
-    private static final int ROW_COUNT = 400;
+    private static final int ROW_COUNT = Integer.getInteger("rowCount", 400);
 
     static IntStream listSeeds() {
         int firstSeed = Integer.getInteger("firstSeed", 0);

@@ -111,6 +111,7 @@ public final class Scenario {
         scheduleRandomly(faultCount, this::injectFault);
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
         scheduleRandomly(random.nextInt(5), client::changePlans);
+        scheduleRandomly(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0, client::changeTableOptions);
         simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
 
         cluster.listNodes().forEach(cluster::restartNode);

@@ -61,7 +61,11 @@ final class SimulatedClient {
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
     private int queryCount;
+    private int optionChangeCount;
     private int acknowledgementCount;
+
+    /** The options of the last {@code ALTER TABLE ... SET}. It is empty unless that statement was acknowledged. */
+    private Map<String, String> expectedOptions = Map.of();
 
     SimulatedClient(Simulator simulator, SimulatedCluster cluster) {
         this.simulator = simulator;
@@ -132,6 +136,20 @@ final class SimulatedClient {
         return cluster.executeStatement("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '" + time + "' FORCE");
     }
 
+    void changeTableOptions() {
+        String idleTimeout = random.nextInt(3) == 0 ? "1 s" : "off";
+        String checkpointInterval = List.of("50 ms", "2 s", "1 h").get(random.nextInt(3));
+        String statement = "ALTER TABLE events SET ('idle-timeout' = '%s', 'checkpoint-interval' = '%s')"
+                .formatted(idleTimeout, checkpointInterval);
+        int changeNumber = ++optionChangeCount;
+        expectedOptions = Map.of();
+        expectAnswer(cluster.executeStatement(statement), () -> {
+            if (changeNumber == optionChangeCount) {
+                expectedOptions = Map.of("idle-timeout", idleTimeout, "checkpoint-interval", checkpointInterval);
+            }
+        });
+    }
+
     /** Splits random keys and switches strategies. The feed has too few rows for the coordinator to decide that. */
     void changePlans() {
         List<KeySplit.SplitKey> keys = IntStream.range(0, SimulatedFeed.KEY_COUNT)
@@ -178,6 +196,11 @@ final class SimulatedClient {
         if (!current.containsAll(droppableQueries.keySet()) || !Collections.disjoint(current, droppedQueries)) {
             throw new AssertionError("the catalog has queries %s, but %s were created and %s dropped"
                     .formatted(current, droppableQueries.keySet(), droppedQueries));
+        }
+        Map<String, String> options = catalog.getStream("events").timing().written();
+        if (!options.entrySet().containsAll(expectedOptions.entrySet())) {
+            throw new AssertionError(
+                    "the table has the options %s, but %s were set".formatted(options, expectedOptions));
         }
         return catalog;
     }
