@@ -71,15 +71,12 @@ public record BenchmarkSettings(
                         || countEvents() > MAX_UNTRUNCATED_EVENT_COUNT);
     }
 
-    /**
-     * Most queries have few rows per sampled key, so a sample gets as many queries as the reference can compute at once.
-     * A run that truncates results has to store those of the sample, and keeps to the minimum.
-     */
+    /** Most queries have few rows per sampled key, so a sample gets as many as the reference can compute at once. */
     int chooseQueryCount() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         long affordableCount = countEvents() <= MAX_EVENT_COUNT_FOR_ALL_KEYS
                 ? REFERENCE_QUERY_EVENTS_PER_CORE * coreCount / Math.max(1, countEvents())
-                : truncatesResults() ? 0 : coreCount / 2;
+                : coreCount / 2;
         return Objects.requireNonNullElse(
                 sampledQueryCount, Math.clamp(affordableCount, MIN_SAMPLED_QUERY_COUNT, Integer.MAX_VALUE));
     }
