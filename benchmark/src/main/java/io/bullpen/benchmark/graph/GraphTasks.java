@@ -4,6 +4,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.runtime.Step;
@@ -14,7 +15,7 @@ import java.util.List;
 
 /** Runs the graphs of all tasks in turn on the calling thread, and adds up what they cost and produce. */
 final class GraphTasks {
-    private static final int CHAIN_LENGTH = 12;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final PlannedWorkload workload;
@@ -56,7 +57,8 @@ final class GraphTasks {
         long byteCount = 0;
         for (TaskGraph graph : graphs) {
             for (int stage = 0; stage < graph.getStageCount(); stage++) {
-                byteCount += graph.writeState(stage, CHAIN_LENGTH).length();
+                byteCount += graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH)
+                        .length();
             }
         }
         totals.addCpuTime("checkpoint", THREADS.getCurrentThreadCpuTime() - startNanos);

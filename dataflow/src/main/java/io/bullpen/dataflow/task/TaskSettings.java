@@ -28,6 +28,8 @@ public record TaskSettings(
         Path spillDirectory) {
     public static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 5000;
 
+    public static final int DEFAULT_CHAIN_LENGTH = 6;
+
     /** Returns the defaults for a task that may use {@code heapBytes} in all. */
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
         return new TaskSettings(
@@ -38,7 +40,7 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
                 heapBytes / 2,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
-                6,
+                DEFAULT_CHAIN_LENGTH,
                 32,
                 spillDirectory);
     }
