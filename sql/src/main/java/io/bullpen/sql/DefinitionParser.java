@@ -72,7 +72,10 @@ final class DefinitionParser {
     }
 
     private Statement readAdvanceWatermark(String table) {
-        cursor.expectTokens("advance", "watermark", "to");
+        if (!cursor.tryConsume("advance")) {
+            throw cursor.createSyntaxError("ADVANCE WATERMARK or SET");
+        }
+        cursor.expectTokens("watermark", "to");
         cursor.tryConsume("timestamp");
         long timeNanos =
                 Timestamps.parseTimestamp(cursor.readToken(Token.Kind.STRING, "TIMESTAMP '2027-01-08 21:00:00'"));

@@ -147,6 +147,7 @@ class StatementParserTest {
             STREAM 'format' = 'json', 'idle-timeout' = ^'0 s') | 22023 | positive
             CREATE QUERY ^"a b" AS SELECT 1 | 42601 | topic name
             CREATE QUERY q WITH ('start' = ^'2027-02-30') AS SELECT 1 | 22023 | 'earliest'
+            ALTER TABLE t ^RENAME TO u | 42601 | ADVANCE WATERMARK or SET
             CREATE USER ann PASSWORD ^secret | 42601 | single quotes
             COPY s ^FROM 's.csv' | 42601 | copy for a file
             COPY s FROM STDIN (FORMAT ^binary) | 0A000 | csv or text
