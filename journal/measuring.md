@@ -46,4 +46,18 @@ CPU-seconds on a new VM, and then 102 GiB in 9 s and 164 CPU-seconds. Brokers wr
 now begin by filling and emptying tmpfs once.
 
 **The host's other tenants vary.** During one 220 s run, the vCPUs waited 1,994 s in all for the host, against 0.4 s in a run three
-minutes earlier. The performance page therefore names the runs with a long wait.
+minutes earlier. No figure of that run is used.
+
+## Comparisons that misled
+
+An earlier performance page had figures from runs that shared the VM, each on eight cores, and from short intervals.
+
+| figure | earlier | alone, at 08e7118 | lesson |
+| --- | --- | --- | --- |
+| tag `baseline`, events per CPU-second | 272,000 to 378,000 for 40 million events | 458,000 to 520,000 for 50 million | The code is the same. Pinning does not isolate runs from each other. |
+| Flink on `basic.sql` | 25,381, stopped by its timeout | 35,619 | Likewise, although the parallelism differed too. |
+| Flink on `standard.sql` | 1,289 for 1 million events | 1,728 for 2 million | Both the sharing and the shorter feed may have favoured Bullpen. |
+| worst p99 on 12 cores | 738 ms over 15 s (5ca0db7) | 358 ms over 60 s | Engine changes and the first write to each page were not separated. |
+
+The length of a preloaded run matters more than most optimizations: the same build gives 730,000 events per CPU-second for 50
+million events and 1,115,000 for 304 million. The ten-minute run went from 2.68 cores and 742 ms at aa834cb to 2.13 cores and 594 ms.
