@@ -99,7 +99,50 @@ This is not fixed: a merge starts even when the main dataflow is itself behind.
 
 ## The repeat at 83bc2bc
 
-Seeds 110 to 116 ran again after the fix; `docs/guarantees.md` has the figures. Seeds 111 and 112 passed, but a seed does
+Seeds 110 to 116 ran again after the fix, with 224 faults and no wrong row among 480,953,963. Seeds 111 and 112 passed, but a seed does
 not fix timing, so that proves nothing about either cause. Seed 116 missed the latency limit instead: 2,873 ms directly
 after the first start, and 2,028 ms directly after all nodes were restarted. Both misses of the two rounds therefore
 follow a cold start of every process on eight cores. That remains unfixed.
+
+## The audit at 028ce24
+
+Another model that had written none of the engine read every change since 99210c3: the lz4 compressor, the batch decoders
+and encoders, the loops over long runs, the state encoding, the sink's limit, checkpoint scheduling and `ALTER TABLE ... SET`.
+It found no wrong answer, but three gaps in the checks:
+
+| Gap | Correction |
+| --- | --- |
+| Three mutations no longer matched the sink, so `scripts/mutation-test` could not finish | Repaired; all 15 are detected |
+| No seed changed a table's options under faults | A third of the seeds do, and check that an acknowledged change stays |
+| `RandomQueryTest` has 400 rows in up to 60 steps, too few for most of the loops over long runs | `-DrowCount` |
+
+| Changed test | Verdict |
+| --- | --- |
+| `WindowOperatorsTest`: a snapshot exceeds 5,000 bytes instead of 10,000 | Follows the bit packing. The bound on the delta, 50 bytes, is unchanged |
+| `OverOperatorTest`: a snapshot has 1,250 to 1,550 bytes instead of 5,000 to 5,300 | Follows too: 2 bits per row instead of 8. Writing all 8,000 rows, or a whole history as a delta, still fails |
+| `NettyTransportTest`: pings slow down from 32 links instead of 100 | Intended. With 64 links, a broken link is detected after 12 s instead of 3 s |
+| `RowDecoderTest`, `RowEncoderTest`, `BatchEncoderTest` | Stricter |
+
+| Run | Outcome |
+| --- | --- |
+| Real processes, seeds 120 to 124, 160 faults | No wrong row among 352,140,107. Two runs missed the latency limit |
+| 30,000 simulated seeds | All passed |
+| Random queries: 600 seeds of 400 rows, 600 of 5,000 and 100 of 30,000 | The engine always equaled the reference |
+
+DuckDB ran only the seeds of 400 rows. Seed 71011 fails there, because DuckDB cannot bind one query: "BindBuiltinScalarFunction did
+not return a BoundFunctionExpression". The expression that causes this was not isolated.
+
+Neither latency miss is fixed, and neither run was repeated:
+
+- **Seed 121, 2,157 ms.** This is the case of seed 111 again. The row became final 67 ms into the first checked interval, and
+  a merge then held the main dataflow for 673 ms. Latency had been 2,028 ms three seconds earlier, and 812 ms just before.
+- **Seed 120, 3,147 ms.** The row became final 4.5 s after an isolated broker was reconnected, and 0.1 s after the test had
+  declared the recovery complete. That broker's controller failed a heartbeat a second later, so Kafka had probably not settled.
+  So not every miss follows a cold start.
+
+In seed 121, output also stalled for 4.2 s after the leader was killed, about as long as a takeover. That fits a leader that
+dies during a hold, but the cause was not confirmed.
+
+A long `'checkpoint-interval'` has two further effects, both found by reading. A new worker waits only 8 s for a checkpoint,
+so adding one can replay a whole interval. After a canceled merge, a catch-up dataflow with side outputs of its own waits for
+a checkpoint before the next attempt; its results continue meanwhile.
