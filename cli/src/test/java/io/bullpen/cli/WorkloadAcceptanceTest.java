@@ -116,6 +116,14 @@ class WorkloadAcceptanceTest {
         return cluster.startPsql(commands).awaitResult().assertSuccess();
     }
 
+    /** A commit returns before its markers are written, and until then the end for read_committed precedes its rows. */
+    private static Map<TopicPartition, Long> listHighWatermarks(String kafka, List<TopicPartition> partitions) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", kafka, "isolation.level", "read_uncommitted");
+        try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            return consumer.endOffsets(partitions);
+        }
+    }
+
     private static RecordStore consumeTopics(String kafka) {
         Map<String, Object> settings = Map.of(
                 "bootstrap.servers",
@@ -137,7 +145,7 @@ class WorkloadAcceptanceTest {
                     .computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
                     .add(new ArrayList<>()));
             consumer.assign(partitions);
-            Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+            Map<TopicPartition, Long> endOffsets = listHighWatermarks(kafka, partitions);
             while (partitions.stream()
                     .anyMatch(partition -> consumer.position(partition) < endOffsets.get(partition))) {
                 consumer.poll(Duration.ofMillis(100))
