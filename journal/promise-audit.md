@@ -146,3 +146,10 @@ dies during a hold, but the cause was not confirmed.
 A long `'checkpoint-interval'` has two further effects, both found by reading. A new worker waits only 8 s for a checkpoint,
 so adding one can replay a whole interval. After a canceled merge, a catch-up dataflow with side outputs of its own waits for
 a checkpoint before the next attempt; its results continue meanwhile.
+
+## A missing row that was not lost
+
+`WorkloadAcceptanceTest` failed once at db6c9fd: 243 of 300 queries had no rows. It waited for `SHOW QUERIES` to report the
+commit, then read up to each partition's last stable offset. A commit returns before its markers are written, so that offset can
+still precede the rows. In eight instrumented runs, this was so twice, for 451 and 39 partitions. The test now reads up to
+the high watermarks (63bd821), and all eight runs then equaled the reference.
