@@ -149,7 +149,7 @@ a checkpoint before the next attempt; its results continue meanwhile.
 
 ## A missing row that was not lost
 
-`WorkloadAcceptanceTest` failed once at db6c9fd: 243 of 300 queries had no rows. It waited for `SHOW QUERIES` to report the
+`WorkloadAcceptanceTest` failed once at db6c9fd: 243 of 300 queries had no matching row. It waited for `SHOW QUERIES` to report the
 commit, then read up to each partition's last stable offset. A commit returns before its markers are written, so that offset can
 still precede the rows. In eight instrumented runs, this was so twice, for 451 and 39 partitions. The test now reads up to
 the high watermarks (63bd821), and all eight runs then equaled the reference.
