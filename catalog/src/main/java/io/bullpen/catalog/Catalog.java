@@ -84,6 +84,8 @@ public record Catalog(
                     newReferences.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
                 case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
+                case CatalogChange.ChangeDataflow(int id, DataflowChange part) ->
+                    newDataflows.computeIfPresent(id, (_, entry) -> part.applyTo(entry, this));
                 case CatalogChange.CompleteMerge(int primaryId, Merge merge) -> {
                     DataflowEntry source = Objects.requireNonNull(newDataflows.remove(merge.sourceId()));
                     newDataflows.computeIfPresent(primaryId, (_, primary) -> primary.withMerge(merge));
@@ -135,6 +137,17 @@ public record Catalog(
         DataflowEntry dataflow = dataflows.get(dataflowId);
         Generation latest = dataflow == null ? null : dataflow.generation();
         return latest != null && latest.active() && latest.number() == generation;
+    }
+
+    /** Returns the slots of the first dataflow that has tasks. All dataflows follow its order, and so share its links. */
+    public List<Generation.TaskSlot> listAssignedSlots() {
+        return dataflows.values().stream()
+                .map(DataflowEntry::generation)
+                .filter(Objects::nonNull)
+                .map(Generation::tasks)
+                .filter(tasks -> !tasks.isEmpty())
+                .findFirst()
+                .orElse(List.of());
     }
 
     public List<ReferenceEntry> listJoinedTables(List<StandingQuery> joiningQueries) {

@@ -15,6 +15,7 @@ public sealed interface CatalogChange
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.SetTiming,
                 CatalogChange.AddMark,
+                CatalogChange.ChangeDataflow,
                 CatalogChange.CompleteMerge,
                 CatalogChange.ChangeReference,
                 CatalogChange.RemoveTable,
@@ -28,6 +29,9 @@ public sealed interface CatalogChange
 
     /** Adds to {@link StreamEntry#marks}. {@code startOffsets} are the first retained offsets, by partition. */
     record AddMark(String table, ReplayMark mark, List<Long> startOffsets) implements CatalogChange {}
+
+    /** Changes a part of the dataflow {@code id}. */
+    record ChangeDataflow(int id, DataflowChange change) implements CatalogChange {}
 
     /** Removes the source dataflow of {@code merge}, and moves its queries to the dataflow {@code primaryId}. */
     record CompleteMerge(int primaryId, Merge merge) implements CatalogChange {}

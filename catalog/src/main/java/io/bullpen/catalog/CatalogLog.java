@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /** Follows the catalog partition. Any thread may read it, and the thread of its scope changes it. */
 public final class CatalogLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogLog.class);
-    private static final Json JSON = new Json(CatalogChange.class, LogicalNode.class, Expression.class);
+    private static final Json JSON =
+            new Json(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
     private static final int FETCH_BYTES = 8 << 20;
     private static final int FETCH_WAIT_MILLIS = 1000;
     private static final int RETRY_MILLIS = 200;

@@ -6,11 +6,30 @@ import java.util.List;
 
 /**
  * A complete checkpoint: the state after exactly the rows below {@code position}, all of whose output is committed.
+ * Every worker reads this record, so it lists the state files of the first row of tasks only.
  *
  * @param replayPoints for each source partition, a point no later than its first accepted row at {@code position}
- * @param taskStates by the index of the writing task, its state files, oldest first
+ * @param taskStates the state files of the first tasks, by task index, oldest first
+ * @param indexFiles list the state files of the remaining tasks, in the order of those tasks
  */
-public record Checkpoint(Position position, List<SourcePoint> replayPoints, List<List<StateFile>> taskStates) {
+public record Checkpoint(
+        Position position,
+        List<SourcePoint> replayPoints,
+        List<List<StateFile>> taskStates,
+        List<IndexFile> indexFiles) {
     /** The records with key {@code name} within {@code offsets} of one partition of the checkpoint topic. */
     public record StateFile(String name, int partition, OffsetRange offsets, long byteCount) {}
+
+    /** A file that lists the state files of {@code taskCount} consecutive tasks. */
+    public record IndexFile(int taskCount, StateFile file) {}
+
+    /** Returns the start of a dataflow, which has no state. */
+    public static Checkpoint createInitial(Position position, List<SourcePoint> replayPoints) {
+        return new Checkpoint(position, replayPoints, List.of(), List.of());
+    }
+
+    public int countTasks() {
+        return taskStates.size()
+                + indexFiles.stream().mapToInt(IndexFile::taskCount).sum();
+    }
 }

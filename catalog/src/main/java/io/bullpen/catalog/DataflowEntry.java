@@ -48,8 +48,9 @@ public record DataflowEntry(
         if (generation != null) {
             return new Generation(generation.number() + 1, false, generation.tasks(), generation.recovery());
         }
-        Checkpoint start = new Checkpoint(Position.atTime(startNanos), startPoints, List.of());
-        return new Generation(1, false, List.of(), new Generation.Recovery(0, start, List.of(), Map.of(), Map.of()));
+        Checkpoint start = Checkpoint.createInitial(Position.atTime(startNanos), startPoints);
+        return new Generation(
+                1, false, List.of(), new Generation.Recovery(0, start, OutputPositions.NONE, Map.of(), Map.of()));
     }
 
     /** Returns the offsets of {@code partition} whose late and rejected records this dataflow commits. */
@@ -58,18 +59,18 @@ public record DataflowEntry(
         return range == null && primary ? Optional.of(new OffsetRange(0, Long.MAX_VALUE)) : Optional.ofNullable(range);
     }
 
-    public DataflowEntry withError(String newError) {
+    DataflowEntry withError(String newError) {
         return new DataflowEntry(
                 id, table, startNanos, startPoints, sideOutputRanges, primary, merges, generation, newError);
     }
 
     /** Returns this entry with {@code merge} instead of any other merge of the same source. */
-    public DataflowEntry withMerge(Merge merge) {
+    DataflowEntry withMerge(Merge merge) {
         return withMerges(Stream.concat(withoutMerge(merge.sourceId()).merges.stream(), Stream.of(merge))
                 .toList());
     }
 
-    public DataflowEntry withoutMerge(int sourceId) {
+    DataflowEntry withoutMerge(int sourceId) {
         return withMerges(
                 merges.stream().filter(merge -> merge.sourceId() != sourceId).toList());
     }

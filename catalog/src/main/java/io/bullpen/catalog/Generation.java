@@ -25,14 +25,14 @@ public record Generation(int number, boolean active, List<TaskSlot> tasks, Recov
      * What the predecessors of a generation left.
      *
      * @param generationNumber the generation that starts from here
-     * @param outputs the committed positions that are above the checkpoint
+     * @param outputs how far each output is committed, at least up to the checkpoint
      * @param sideOutputOffsets by source partition, the offset below which side outputs are committed
      * @param readPositions by source partition, the furthest position that a reader has committed
      */
     public record Recovery(
             int generationNumber,
             Checkpoint checkpoint,
-            List<OutputPosition> outputs,
+            OutputPositions outputs,
             Map<Integer, Long> sideOutputOffsets,
             Map<Integer, ReadPosition> readPositions) {
         /** Returns a time above all committed output and state, or {@code Long.MIN_VALUE} if there is none. */
@@ -40,12 +40,10 @@ public record Generation(int number, boolean active, List<TaskSlot> tasks, Recov
             long stateNanos = checkpoint.taskStates().isEmpty()
                     ? Long.MIN_VALUE
                     : checkpoint.position().roundUpToTime();
-            return outputs.stream()
-                    .mapToLong(output -> output.position().roundUpToTime())
+            return outputs.positions().stream()
+                    .filter(position -> position.isAbove(checkpoint.position()))
+                    .mapToLong(Position::roundUpToTime)
                     .reduce(stateNanos, Math::max);
         }
     }
-
-    /** Exactly the rows of one output of a query that are below {@code position} are committed. */
-    public record OutputPosition(int queryId, int output, Position position) {}
 }

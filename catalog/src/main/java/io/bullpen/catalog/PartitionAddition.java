@@ -28,7 +28,7 @@ public final class PartitionAddition {
         changes.add(new CatalogChange.AdvanceWatermarks(table, watermarks));
         catalog.dataflows().values().stream()
                 .filter(dataflow -> dataflow.table().equals(table) && dataflow.generation() != null)
-                .forEach(dataflow -> changes.add(dataflow.withGeneration(dataflow.proposeGeneration())));
+                .forEach(dataflow -> changes.add(new DataflowChange.ProposeGeneration().forDataflow(dataflow.id())));
         return changes;
     }
 

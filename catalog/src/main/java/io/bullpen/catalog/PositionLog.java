@@ -5,12 +5,10 @@ import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
-import io.bullpen.plan.physical.StandingQuery;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +50,8 @@ public final class PositionLog {
 
     public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
         String key = dataflowId + "/" + (progress instanceof WriterProgress writer ? writer.task() : "checkpoint");
-        // A snapshot keeps one record per key, and a checkpoint of 1,000 tasks fits one record only when compressed.
+        // A snapshot keeps one record per key, and the replay points of thousands of partitions fit it only when
+        // compressed.
         ByteSlice value = compressValue(JSON.encodeValue(progress));
         return StoredFormat.POSITION.encodeRecords(namespace.getPositionPartition(), key, value);
     }
@@ -93,21 +92,17 @@ public final class PositionLog {
                 }
             }
         }
-        OutputPositions inheritedPositions = new OutputPositions(inherited.outputs());
-        List<Generation.OutputPosition> outputs = new ArrayList<>();
-        for (QueryEntry entry : queries) {
-            StandingQuery query = entry.query();
-            for (int output = StandingQuery.ERROR_OUTPUT; output < query.partitionCount(); output++) {
-                int task = query.getWriterTask(output, generation.tasks().size());
-                // A writer that failed during its replay is behind the position that it inherited.
-                Position position = Position.max(
-                        inheritedPositions.getPosition(query.id(), output),
-                        positionsByTask.getOrDefault(task, Position.BEGINNING));
-                if (position.isAbove(checkpoint.position())) {
-                    outputs.add(new Generation.OutputPosition(query.id(), output, position));
-                }
-            }
-        }
+        OutputPositions inheritedPositions = inherited.outputs();
+        Position start = checkpoint.position();
+        OutputPositions outputs = OutputPositions.collectPositions(
+                queries.stream().map(QueryEntry::query).toList(), (query, output) -> {
+                    int task = query.getWriterTask(output, generation.tasks().size());
+                    // A writer that failed during its replay is behind the position that it inherited.
+                    Position position = Position.max(
+                            inheritedPositions.getPosition(query.id(), output),
+                            positionsByTask.getOrDefault(task, Position.BEGINNING));
+                    return Position.max(position, start);
+                });
         return new Generation.Recovery(generation.number(), checkpoint, outputs, sideOutputOffsets, readPositions);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.OutputPositions;
 import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.task.TaskMetric;
@@ -58,7 +59,7 @@ class StatusStatementsTest extends SessionFixture {
     private void reportStalledTask() {
         DataflowEntry dataflow = getDataflow("q");
         Generation.Recovery recovery = new Generation.Recovery(
-                1, new Checkpoint(Position.BEGINNING, List.of(), List.of()), List.of(), Map.of(), Map.of());
+                1, Checkpoint.createInitial(Position.BEGINNING, List.of()), OutputPositions.NONE, Map.of(), Map.of());
         Generation generation =
                 new Generation(1, true, List.of(new Generation.TaskSlot("w1", 1, "host:1", 0)), recovery);
         control.applyChanges(List.of(dataflow.withGeneration(generation)));

@@ -3,6 +3,7 @@ package io.bullpen.cluster.coordinator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.PositionLog;
@@ -111,7 +112,8 @@ final class DataflowMerger {
                     }
                     proposedMillis = term.getElapsedMillis();
                     long timeNanos = Math.max(cutNanos, Math.max(source.startNanos(), primary.startNanos()));
-                    return List.of(primary.withMerge(new Merge(sourceId, timeNanos, null)));
+                    return List.of(
+                            new DataflowChange.AddMerge(new Merge(sourceId, timeNanos, null)).forDataflow(primaryId));
                 });
     }
 
@@ -178,9 +180,7 @@ final class DataflowMerger {
     }
 
     private CompletableFuture<Catalog> removeMerge(DataflowEntry primary, Merge merge) {
-        return control.recordChanges(catalog -> {
-            DataflowEntry latest = catalog.dataflows().get(primary.id());
-            return latest == null ? List.of() : List.of(latest.withoutMerge(merge.sourceId()));
-        });
+        return control.recordChanges(
+                _ -> List.of(new DataflowChange.RemoveMerge(merge.sourceId()).forDataflow(primary.id())));
     }
 }

@@ -2,10 +2,12 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SlotChanges;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
@@ -15,6 +17,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +53,13 @@ final class GenerationManager {
     /** A dataflow gets more tasks when it has a checkpoint after {@code checkpointNanos}. */
     private record CheckpointWait(long checkpointNanos, long deadlineMillis) {}
 
+    /** A dataflow that needs a new generation. With an {@code error}, that generation has no tasks. */
+    private record Restart(DataflowEntry dataflow, @Nullable String error) {
+        Restart(DataflowEntry dataflow) {
+            this(dataflow, dataflow.error());
+        }
+    }
+
     GenerationManager(NodeEnvironment environment, Scope term, CatalogWriter writer, Membership membership) {
         this.environment = environment;
         this.term = term;
@@ -66,7 +76,7 @@ final class GenerationManager {
         Catalog catalog = writer.getCatalog();
         observations.keySet().retainAll(catalog.dataflows().keySet());
         checkpointWaits.keySet().retainAll(catalog.dataflows().keySet());
-        List<DataflowEntry> due = new ArrayList<>();
+        List<Restart> due = new ArrayList<>();
         List<DataflowEntry> others = new ArrayList<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             Optional.ofNullable(inspectDataflow(catalog, dataflow))
@@ -88,7 +98,7 @@ final class GenerationManager {
         if (dataflow == null) {
             return CompletableFuture.completedFuture(writer.getCatalog());
         }
-        return startGenerations(List.of(dataflow), List::of)
+        return startGenerations(List.of(new Restart(dataflow)), List::of)
                 .thenComposeAsync(
                         catalog -> {
                             DataflowEntry stopped =
@@ -104,13 +114,13 @@ final class GenerationManager {
                         .thenApply(_ -> catalog));
     }
 
-    /** Returns the entry with which the next generation starts, or null if the dataflow needs none now. */
-    private @Nullable DataflowEntry inspectDataflow(Catalog catalog, DataflowEntry dataflow) {
+    /** Returns null if the dataflow needs no new generation now. */
+    private @Nullable Restart inspectDataflow(Catalog catalog, DataflowEntry dataflow) {
         Generation generation = dataflow.generation();
         if (generation == null) {
             boolean complete =
                     hasLasted(dataflow, -catalog.listQueries(dataflow.id()).size(), START_DELAY_MILLIS);
-            return complete && membership.isSettled() ? dataflow : null;
+            return complete && membership.isSettled() ? new Restart(dataflow) : null;
         }
         if (generation.tasks().stream().anyMatch(membership::isAwaited)) {
             return null;
@@ -123,7 +133,7 @@ final class GenerationManager {
         if (!generation.active() || !lostWorkers.isEmpty()) {
             LOGGER.warn("Restarting dataflow {}; lost workers: {}", dataflow.id(), lostWorkers);
             lostWorkers.forEach(membership::countFailure);
-            return dataflow;
+            return new Restart(dataflow);
         }
         if (!findFailures(dataflow).isEmpty()) {
             // The wait collects the reports of the other workers, and shows whether an unreachable one is alive.
@@ -131,13 +141,16 @@ final class GenerationManager {
                     ? applyFailures(dataflow)
                     : null;
         }
-        List<Generation.TaskSlot> expected = dataflow.error() == null ? membership.listUsableSlots() : List.of();
-        if (!membership.isSettled() || expected.equals(generation.tasks())) {
+        Set<Generation.TaskSlot> expected =
+                new HashSet<>(dataflow.error() == null ? membership.listUsableSlots() : List.of());
+        boolean keepsAll = expected.containsAll(generation.tasks());
+        if (!membership.isSettled()
+                || (keepsAll && expected.size() == generation.tasks().size())) {
             checkpointWaits.remove(dataflow.id());
             return null;
         }
-        boolean onlyAdds = !generation.tasks().isEmpty() && Set.copyOf(expected).containsAll(generation.tasks());
-        return onlyAdds && isAwaitingCheckpoint(dataflow) ? null : dataflow;
+        boolean onlyAdds = !generation.tasks().isEmpty() && keepsAll;
+        return onlyAdds && isAwaitingCheckpoint(dataflow) ? null : new Restart(dataflow);
     }
 
     /** Output stalls while a new generation replays from the last checkpoint, which is least right after one. */
@@ -157,12 +170,12 @@ final class GenerationManager {
         return generation == null ? new TreeMap<>() : membership.findFailures(dataflow.id(), generation.number());
     }
 
-    private DataflowEntry applyFailures(DataflowEntry dataflow) {
+    private Restart applyFailures(DataflowEntry dataflow) {
         SortedMap<String, NodeMessage.GenerationFailure> failures = findFailures(dataflow);
         LOGGER.warn("Dataflow {} failed: {}", dataflow.id(), failures);
         for (NodeMessage.GenerationFailure failure : failures.values()) {
             if (failure.permanent()) {
-                return dataflow.withError(failure.message());
+                return new Restart(dataflow, failure.message());
             }
         }
         String workerId = membership.findMostInvolved(failures);
@@ -171,7 +184,7 @@ final class GenerationManager {
         } else {
             membership.countFailure(workerId);
         }
-        return dataflow;
+        return new Restart(dataflow);
     }
 
     private boolean hasLasted(DataflowEntry dataflow, int state, int durationMillis) {
@@ -184,17 +197,28 @@ final class GenerationManager {
 
     /** Performs the four steps of a generation change. A new leader that finds an inactive generation repeats all. */
     private CompletableFuture<Catalog> startGenerations(
-            List<DataflowEntry> dataflows, Supplier<List<Generation.TaskSlot>> slots) {
-        List<CatalogChange> proposals = dataflows.stream()
-                .<CatalogChange>map(dataflow -> dataflow.withGeneration(dataflow.proposeGeneration()))
-                .toList();
+            List<Restart> restarts, Supplier<List<Generation.TaskSlot>> slots) {
+        List<CatalogChange> proposals = new ArrayList<>();
+        for (Restart restart : restarts) {
+            int dataflowId = restart.dataflow().id();
+            proposals.add(new DataflowChange.ProposeGeneration().forDataflow(dataflowId));
+            if (restart.error() != null) {
+                proposals.add(new DataflowChange.SetError(restart.error()).forDataflow(dataflowId));
+            }
+        }
         return writer.appendChanges(proposals)
-                .thenCompose(_ -> CompletableFuture.allOf(
-                        dataflows.stream().map(this::fencePredecessor).toArray(CompletableFuture<?>[]::new)))
-                .thenCompose(_ -> Futures.collectAll(dataflows.stream()
-                        .map(dataflow -> prepareActivation(dataflow, slots))
+                .thenCompose(_ -> CompletableFuture.allOf(restarts.stream()
+                        .map(Restart::dataflow)
+                        .map(this::fencePredecessor)
+                        .toArray(CompletableFuture<?>[]::new)))
+                .thenCompose(_ -> Futures.collectAll(restarts.stream()
+                        .map(restart ->
+                                prepareActivation(restart.dataflow(), restart.error() == null ? slots : List::of))
                         .toList()))
-                .thenComposeAsync(entries -> writer.appendChanges(List.copyOf(entries)), term);
+                .thenComposeAsync(
+                        changes -> writer.appendChanges(
+                                changes.stream().flatMap(List::stream).toList()),
+                        term);
     }
 
     private CompletableFuture<Void> fencePredecessor(DataflowEntry dataflow) {
@@ -205,35 +229,38 @@ final class GenerationManager {
                 : log.fenceWriters(listWriterIds(dataflow.id(), next));
     }
 
-    private CompletableFuture<DataflowEntry> prepareActivation(
+    private CompletableFuture<List<CatalogChange>> prepareActivation(
             DataflowEntry dataflow, Supplier<List<Generation.TaskSlot>> slots) {
         Generation next = dataflow.proposeGeneration();
         List<QueryEntry> queries = writer.getCatalog().listQueries(dataflow.id());
         return PositionLog.readRecovery(environment.log(), environment.namespace(), dataflow.id(), next, queries)
                 .thenApplyAsync(
                         recovery -> {
-                            List<Generation.TaskSlot> tasks = dataflow.error() == null ? slots.get() : List.of();
+                            List<Generation.TaskSlot> tasks = slots.get();
                             LOGGER.info(
                                     "Activating generation {} of dataflow {} with {} tasks",
                                     next.number(),
                                     dataflow.id(),
                                     tasks.size());
-                            return dataflow.withGeneration(new Generation(next.number(), true, tasks, recovery));
+                            SlotChanges changes = SlotChanges.computeChanges(
+                                    writer.getCatalog().listAssignedSlots(), tasks);
+                            return List.of(new DataflowChange.ActivateGeneration(changes, recovery)
+                                    .forDataflow(dataflow.id()));
                         },
                         term)
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow, next, Scope.unwrapFailure(failure)));
     }
 
     /** A position record that cannot be read stops its dataflow, because every leader would fail on it again. */
-    private static CompletableFuture<DataflowEntry> stopIfUnreadable(
+    private static CompletableFuture<List<CatalogChange>> stopIfUnreadable(
             DataflowEntry dataflow, Generation next, Throwable failure) {
         if (!(failure instanceof QueryException)) {
             return CompletableFuture.failedFuture(failure);
         }
         LOGGER.error("Stopping dataflow {}: {}", dataflow.id(), failure.getMessage());
-        Generation stopped = new Generation(next.number(), true, List.of(), next.recovery());
-        return CompletableFuture.completedFuture(
-                dataflow.withGeneration(stopped).withError(String.valueOf(failure.getMessage())));
+        return CompletableFuture.completedFuture(List.of(
+                new DataflowChange.ActivateGeneration(SlotChanges.NO_TASKS, next.recovery()).forDataflow(dataflow.id()),
+                new DataflowChange.SetError(String.valueOf(failure.getMessage())).forDataflow(dataflow.id())));
     }
 
     private List<String> listWriterIds(int dataflowId, Generation next) {

@@ -3,6 +3,7 @@ package io.bullpen.cluster.worker;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.protocol.NodeEnvironment;
@@ -88,9 +89,9 @@ final class HoldExpiry {
     /** Appends a transaction even if no merge is pending. */
     private CompletableFuture<Void> cancelMerges(LogWriter writer, Catalog catalog) {
         List<CatalogChange> changes = catalog.dataflows().values().stream()
-                .<CatalogChange>flatMap(dataflow -> dataflow.merges().stream()
+                .flatMap(dataflow -> dataflow.merges().stream()
                         .filter(Merge::isPending)
-                        .map(merge -> dataflow.withoutMerge(merge.sourceId())))
+                        .map(merge -> new DataflowChange.RemoveMerge(merge.sourceId()).forDataflow(dataflow.id())))
                 .toList();
         var transaction = new CatalogLog.Transaction(catalog.version() + 1, changes);
         return CompletableFuture.allOf(writer.commit(List.of(catalogLog.encodeTransaction(transaction))));

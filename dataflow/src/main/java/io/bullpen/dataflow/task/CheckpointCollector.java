@@ -7,11 +7,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Completes checkpoints, one at a time, beside the sequencer. */
+/**
+ * Completes checkpoints, one at a time, along the tree of the {@link TaskGrid}. The first task of each row stores that
+ * row's list of state files, and task 0 commits the checkpoint.
+ */
 final class CheckpointCollector {
     private final TaskContext context;
     private final CheckpointStore store;
-    private final SortedMap<Integer, TaskMessage.CheckpointPart> partsByTask = new TreeMap<>();
+    private final SortedMap<Integer, CheckpointPart> partsByTask = new TreeMap<>();
     private Position position;
     private long openedMillis;
     private boolean open;
@@ -41,20 +44,31 @@ final class CheckpointCollector {
         openedMillis = context.scope().getElapsedMillis();
     }
 
-    void onPart(int task, TaskMessage.CheckpointPart part) {
+    /** Takes the part of this task, or of the subtree of one of its children. */
+    void onPart(int task, CheckpointPart part) {
         partsByTask.put(task, part);
-        if (partsByTask.size() < context.getTaskCount()) {
+        if (partsByTask.size() <= context.children().size()) {
             return;
         }
-        Checkpoint checkpoint = new Checkpoint(
-                position,
-                partsByTask.values().stream()
-                        .flatMap(each -> each.replayPoints().stream())
-                        .toList(),
-                partsByTask.values().stream()
-                        .map(TaskMessage.CheckpointPart::stateFiles)
-                        .toList());
+        CheckpointPart subtree =
+                partsByTask.values().stream().reduce(CheckpointPart::combine).orElseThrow();
         partsByTask.clear();
+        if (context.id().index() == TaskContext.SEQUENCER_TASK) {
+            completeCheckpoint(subtree);
+        } else {
+            context.scope()
+                    .whenDone(
+                            store.writeIndexFile(subtree.taskStates()),
+                            file -> context.sendMessage(TaskContext.SEQUENCER_TASK, subtree.withIndexFile(file)));
+        }
+    }
+
+    TaskStatus.@Nullable CheckpointStatus getLastComplete() {
+        return lastComplete;
+    }
+
+    private void completeCheckpoint(CheckpointPart whole) {
+        Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
         Scope scope = context.scope();
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
             open = false;
@@ -63,14 +77,8 @@ final class CheckpointCollector {
                     checkpoint.replayPoints(),
                     scope.getEpochMillis(),
                     scope.getElapsedMillis() - openedMillis,
-                    checkpoint.taskStates().stream()
-                            .mapToLong(files -> files.getLast().byteCount())
-                            .sum());
-            store.deleteFilesBefore(checkpoint);
+                    whole.byteCount());
+            store.deleteFilesBefore(whole.firstOffsets());
         });
-    }
-
-    TaskStatus.@Nullable CheckpointStatus getLastComplete() {
-        return lastComplete;
     }
 }

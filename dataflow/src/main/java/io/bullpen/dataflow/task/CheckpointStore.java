@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Json;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteSlice;
@@ -11,7 +12,6 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayDeque;
@@ -19,9 +19,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +32,15 @@ public final class CheckpointStore {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
+    private static final Json JSON = new Json();
+
     private final TaskContext context;
     private final LogWriter writer;
     private final String topic;
     private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
+
+    /** The contents of a {@link Checkpoint.IndexFile}. */
+    private record Index(List<List<Checkpoint.StateFile>> taskStates) {}
 
     CheckpointStore(TaskContext context, LogWriter writer) {
         this.context = context;
@@ -45,14 +50,10 @@ public final class CheckpointStore {
 
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
     CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, ByteSlice state) {
-        String name = context.id().generation() + "." + context.id().index() + "." + step;
-        LogPartition partition = new LogPartition(topic, context.id().index() % PARTITION_COUNT);
-        long byteCount = state.length();
-        return writer.commit(List.of(StoredFormat.CHECKPOINT.encodeRecords(partition, name, state)))
+        return commitFile(Long.toString(step), state)
                 .thenApplyAsync(
-                        offsets -> {
-                            OffsetRange range = Objects.requireNonNull(offsets.get(partition));
-                            chain.addLast(new Checkpoint.StateFile(name, partition.index(), range, byteCount));
+                        file -> {
+                            chain.addLast(file);
                             if (chain.size() > context.getSettings().chainLength()) {
                                 chain.removeFirst();
                             }
@@ -61,21 +62,23 @@ public final class CheckpointStore {
                         context.scope());
     }
 
+    /** Stores a list of state files, after this task's own state file is durable. */
+    CompletableFuture<Checkpoint.StateFile> writeIndexFile(List<List<Checkpoint.StateFile>> taskStates) {
+        return commitFile("index", JSON.encodeValue(new Index(taskStates)));
+    }
+
     /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */
     CompletableFuture<List<List<ByteSlice>>> readOverlappingFiles(int dataflowId, Checkpoint checkpoint) {
-        List<List<Checkpoint.StateFile>> taskStates = checkpoint.taskStates();
-        if (taskStates.isEmpty()) {
+        int writerCount = checkpoint.countTasks();
+        if (writerCount == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
         int firstKeyGroup = KeyGroups.getFirst(context.id().index(), context.getTaskCount());
         int lastKeyGroup = KeyGroups.getFirst(context.id().index() + 1, context.getTaskCount()) - 1;
-        return Futures.collectAll(taskStates
-                .subList(
-                        KeyGroups.getOwner(firstKeyGroup, taskStates.size()),
-                        KeyGroups.getOwner(lastKeyGroup, taskStates.size()) + 1)
-                .stream()
-                .map(files -> Futures.collectAll(
-                        files.stream().map(file -> readFile(dataflowId, file)).toList()))
+        return Futures.collectAll(IntStream.rangeClosed(
+                        KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
+                .mapToObj(task ->
+                        listFiles(dataflowId, checkpoint, task).thenCompose(files -> readFiles(dataflowId, files)))
                 .toList());
     }
 
@@ -87,18 +90,45 @@ public final class CheckpointStore {
     }
 
     /** Deletes what precedes the files of a committed checkpoint. After a failure, the next checkpoint does it. */
-    void deleteFilesBefore(Checkpoint checkpoint) {
-        Map<Integer, Long> firstOffsets = new TreeMap<>();
-        for (List<Checkpoint.StateFile> files : checkpoint.taskStates()) {
-            firstOffsets.merge(
-                    files.getFirst().partition(), files.getFirst().offsets().start(), Math::min);
-        }
+    void deleteFilesBefore(Map<Integer, Long> firstOffsets) {
         firstOffsets.forEach((partition, offset) -> context.scope()
                 .whenDone(
                         context.host().getLog().deleteRecords(new LogPartition(topic, partition), offset),
                         _ -> {},
                         failure ->
                                 LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
+    }
+
+    private CompletableFuture<Checkpoint.StateFile> commitFile(String suffix, ByteSlice contents) {
+        String name = context.id().generation() + "." + context.id().index() + "." + suffix;
+        LogPartition partition = new LogPartition(topic, context.id().index() % PARTITION_COUNT);
+        long byteCount = contents.length();
+        return writer.commit(List.of(StoredFormat.CHECKPOINT.encodeRecords(partition, name, contents)))
+                .thenApply(offsets -> new Checkpoint.StateFile(
+                        name, partition.index(), Objects.requireNonNull(offsets.get(partition)), byteCount));
+    }
+
+    private CompletableFuture<List<Checkpoint.StateFile>> listFiles(int dataflowId, Checkpoint checkpoint, int task) {
+        int firstTask = checkpoint.taskStates().size();
+        if (task < firstTask) {
+            return CompletableFuture.completedFuture(checkpoint.taskStates().get(task));
+        }
+        for (Checkpoint.IndexFile index : checkpoint.indexFiles()) {
+            int entry = task - firstTask;
+            if (entry < index.taskCount()) {
+                return readFile(dataflowId, index.file())
+                        .thenApply(bytes -> JSON.decodeValue(bytes, Index.class)
+                                .taskStates()
+                                .get(entry));
+            }
+            firstTask += index.taskCount();
+        }
+        throw new IllegalArgumentException("the checkpoint has no task " + task);
+    }
+
+    private CompletableFuture<List<ByteSlice>> readFiles(int dataflowId, List<Checkpoint.StateFile> files) {
+        return Futures.collectAll(
+                files.stream().map(file -> readFile(dataflowId, file)).toList());
     }
 
     private CompletableFuture<ByteSlice> readFile(int dataflowId, Checkpoint.StateFile file) {

@@ -19,7 +19,7 @@ final class OutputRouter {
 
     OutputRouter(TaskContext context) {
         this.context = context;
-        committed = new OutputPositions(context.generation().recovery().outputs());
+        committed = context.generation().recovery().outputs();
     }
 
     /** Returns one parcel for each task that receives a part of {@code output}, of the step up to {@code end}. */

@@ -64,7 +64,7 @@ final class RunningTask {
         switch (message) {
             case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
             case TaskMessage.Progress progress -> reporter.onProgress(sender, progress);
-            case TaskMessage.CheckpointPart part -> checkpoints.onPart(sender, part);
+            case CheckpointPart part -> checkpoints.onPart(sender, part);
             case TaskMessage.Bundle bundle -> runner.onBundle(bundle);
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}

@@ -57,7 +57,7 @@ final class Sequencer {
         rowBudget = new RowBudget(context.getSettings());
         lastEnd = context.getCheckpoint().position();
         nextStepMillis = context.scope().getElapsedMillis();
-        context.generation().recovery().outputs().forEach(output -> committedPositions.add(output.position()));
+        committedPositions.addAll(context.generation().recovery().outputs().positions());
     }
 
     void start() {

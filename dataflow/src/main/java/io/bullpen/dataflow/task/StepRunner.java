@@ -205,7 +205,8 @@ final class StepRunner {
                             store.writeFile(finishedStep, step.getState())
                                     .thenCombine(outputCommitted, (files, _) -> files),
                             files -> context.sendMessage(
-                                    TaskContext.SEQUENCER_TASK, new TaskMessage.CheckpointPart(replayPoints, files)));
+                                    context.grid().getRowStart(context.id().index()),
+                                    CheckpointPart.ofTask(replayPoints, files)));
         }
         sink.flush();
         if (step.getAnnouncement().planChange()) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * 8   9  10
  * </pre>
  *
- * <p>Progress is combined, and announcements spread, along a tree of the same links: from task 0 to the first task of
+ * <p>Progress and checkpoint parts are combined, and announcements spread, along a tree of the same links: from task 0 to the first task of
  * each row, and from there to the rest of that row.
  */
 record TaskGrid(int taskCount, int columnCount) {
@@ -29,6 +29,10 @@ record TaskGrid(int taskCount, int columnCount) {
 
     int getRow(int task) {
         return task / columnCount;
+    }
+
+    int getRowStart(int task) {
+        return task - getColumn(task);
     }
 
     /** Returns the task that relays from {@code sender} into {@code column}. Full rows stand in for a short last row. */
@@ -48,7 +52,7 @@ record TaskGrid(int taskCount, int columnCount) {
 
     /** Returns the parent of any task but task 0. */
     int getParent(int task) {
-        return getColumn(task) == 0 ? 0 : task - getColumn(task);
+        return getColumn(task) == 0 ? 0 : getRowStart(task);
     }
 
     List<Integer> listChildren(int parent) {

@@ -1,12 +1,15 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.catalog.Checkpoint;
-import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import java.util.List;
 
 /** A message between two tasks of one generation. Steps are numbered from 1. */
-public sealed interface TaskMessage {
+public sealed interface TaskMessage
+        permits TaskMessage.ProgressRequest,
+                TaskMessage.Progress,
+                TaskMessage.StepStart,
+                TaskMessage.Bundle,
+                CheckpointPart {
     /** Asks a task that started before its parent to repeat its {@link Progress}. */
     record ProgressRequest() implements TaskMessage {}
 
@@ -53,8 +56,4 @@ public sealed interface TaskMessage {
      * @param relayed true on the second hop, on which every parcel is for the bundle's receiver
      */
     record Bundle(long step, int stage, boolean relayed, List<Parcel> parcels) implements TaskMessage {}
-
-    /** Reports that a task's state is durable, and its output committed, up to the open checkpoint. */
-    record CheckpointPart(List<SourcePoint> replayPoints, List<Checkpoint.StateFile> stateFiles)
-            implements TaskMessage {}
 }

@@ -2,7 +2,7 @@
  * One thread's share of a dataflow, as a state machine on a scheduler.
  *
  * <pre>
- *                     Progress, CheckpointPart
+ *          Progress, CheckpointPart, combined along a tree
  *        .------------------------------------------> Sequencer (task 0)
  *        |                                                | StepStart
  *  SourceReader --> RowBuffer --> StepRunner <------------'

@@ -1,9 +1,11 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.simulation.SimulatedNetwork;
 import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 
 /**
@@ -30,7 +33,12 @@ public final class GrowthBenchmark {
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulator, TaskSettings.forHeap(1L << 30, Path.of(System.getProperty("java.io.tmpdir"))));
 
-    /** The result for one cluster size. Messages and bytes are per second; those of a node are sent plus received. */
+    /**
+     * The result for one cluster size. Messages and bytes are per second; those of a node are sent plus received.
+     *
+     * @param busiestWorkerLinks the most links of one worker, in both directions
+     * @param recoveryCatalogBytes what the recovery adds to the catalog, all of which every worker reads
+     */
     record Figures(
             int workerCount,
             long messagesPerWorker,
@@ -38,7 +46,9 @@ public final class GrowthBenchmark {
             long busiestWorkerMessages,
             long coordinatorBytes,
             int linkCount,
-            long recoveryMillis) {}
+            long busiestWorkerLinks,
+            long recoveryMillis,
+            long recoveryCatalogBytes) {}
 
     private GrowthBenchmark() {}
 
@@ -62,9 +72,11 @@ public final class GrowthBenchmark {
         Map<String, Long> bytesByNode = sumByNode(traffic, SimulatedNetwork.Traffic::byteCount);
         LongSummaryStatistics messages = summarizeWorkers(messagesByNode);
 
+        long catalogBytes = countCatalogBytes();
         long killMillis = simulator.getElapsedMillis();
         cluster.getProcess("worker-1").kill();
         awaitCurrentOutput();
+        long recoveryMillis = simulator.getElapsedMillis() - killMillis;
         return new Figures(
                 workerCount,
                 Math.round(messages.getAverage() / MEASURED_SECONDS),
@@ -72,7 +84,19 @@ public final class GrowthBenchmark {
                 messages.getMax() / MEASURED_SECONDS,
                 bytesByNode.getOrDefault(COORDINATOR, 0L) / MEASURED_SECONDS,
                 traffic.size(),
-                simulator.getElapsedMillis() - killMillis);
+                summarizeWorkers(sumByNode(traffic, _ -> 1)).getMax(),
+                recoveryMillis,
+                countCatalogBytes() - catalogBytes);
+    }
+
+    private long countCatalogBytes() {
+        LongAdder byteCount = new LongAdder();
+        simulator.awaitResult(PartitionScanner.scanAll(
+                cluster.getLog().connect(cluster.getProcess(COORDINATOR)),
+                Runnable::run,
+                Namespace.DEFAULT.getCatalogPartition(),
+                record -> byteCount.add(record.getValueLength())));
+        return byteCount.sum();
     }
 
     private static Map<String, Long> sumByNode(

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class GrowthTest {
     @Test
-    void messageRatePerWorkerDoesNotGrowWithTheCluster() {
+    void costsPerWorkerGrowAtMostWithTheSideOfTheGrid() {
         GrowthBenchmark.Figures small = GrowthBenchmark.measureCluster(100);
         GrowthBenchmark.Figures large = GrowthBenchmark.measureCluster(200);
 
@@ -15,5 +15,7 @@ class GrowthTest {
         assertThat(large.busiestWorkerMessages()).isLessThan(small.busiestWorkerMessages() * 11 / 10);
         assertThat(large.bytesPerWorker()).isLessThan(small.bytesPerWorker());
         assertThat(large.linkCount()).isLessThan(30 * large.workerCount());
+        assertThat(large.busiestWorkerLinks()).isLessThan(large.workerCount() / 3);
+        assertThat(large.recoveryCatalogBytes()).isLessThan(small.recoveryCatalogBytes() * 3 / 2);
     }
 }

@@ -111,7 +111,8 @@ class QueryLifecycleTest extends ClusterFixture {
                 catalog.dataflows().get(sourceId).proposeGeneration(),
                 catalog.listQueries(sourceId)));
         assertThat(committed.checkpoint().position()).isEqualTo(Position.atTime(merge.timeNanos()));
-        assertThat(committed.outputs()).isEmpty();
+        assertThat(committed.outputs().positions())
+                .containsExactly(committed.checkpoint().position());
     }
 
     @Test

@@ -154,7 +154,7 @@ class StorageFaultTest extends ClusterFixture {
         damage.appendRecord(log, new LogPartition(CHECKPOINT_TOPIC, unusedPartition), "file");
         Checkpoint.StateFile file = new Checkpoint.StateFile("file", unusedPartition, new OffsetRange(0, 1), 2);
         var progress = new PositionLog.CheckpointProgress(
-                1, new Checkpoint(Position.BEGINNING, List.of(), List.of(List.of(file))));
+                1, new Checkpoint(Position.BEGINNING, List.of(), List.of(List.of(file)), List.of()));
         simulator.awaitResult(client.openWriter("test")
                 .thenCompose(writer ->
                         writer.commit(List.of(PositionLog.encodeProgress(Namespace.DEFAULT, DATAFLOW_ID, progress)))));

@@ -1,0 +1,58 @@
+package io.bullpen.catalog;
+
+import java.util.Objects;
+
+/**
+ * Changes one part of a {@link DataflowEntry}. The entry lists every task and every worker reads the catalog, so recording
+ * the whole entry again would cost the square of the number of workers.
+ */
+public sealed interface DataflowChange {
+    /** Returns the changed {@code dataflow}. {@code catalog} is the version before the change's transaction. */
+    DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog);
+
+    default CatalogChange forDataflow(int dataflowId) {
+        return new CatalogChange.ChangeDataflow(dataflowId, this);
+    }
+
+    /** Records the next generation number, which stops the tasks of the current generation. */
+    record ProposeGeneration() implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return dataflow.withGeneration(dataflow.proposeGeneration());
+        }
+    }
+
+    /** Starts the proposed generation. {@code slots} are relative to {@link Catalog#listAssignedSlots}. */
+    record ActivateGeneration(SlotChanges slots, Generation.Recovery recovery) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            int number = Objects.requireNonNull(dataflow.generation()).number();
+            return dataflow.withGeneration(
+                    new Generation(number, true, slots.applyTo(catalog.listAssignedSlots()), recovery));
+        }
+    }
+
+    /** Sets {@link DataflowEntry#error}. */
+    record SetError(String error) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return dataflow.withError(error);
+        }
+    }
+
+    /** Adds to {@link DataflowEntry#merges}. */
+    record AddMerge(Merge merge) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return dataflow.withMerge(merge);
+        }
+    }
+
+    /** Cancels a pending merge, or removes a complete one that no recovery needs. */
+    record RemoveMerge(int sourceId) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return dataflow.withoutMerge(sourceId);
+        }
+    }
+}
