@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.HdrHistogram.Histogram;
 
 /** Histograms of result latency in milliseconds, weighted by rows. Thread-safe. */
@@ -33,6 +34,7 @@ final class LatencyRecorder {
      *
      * @param maxMillisBySecond by the second of arrival after {@code start}; 0 if no row arrived
      * @param p99MillisByMinute by the minute of the send time after {@code start}, for the minutes that have rows
+     * @param p99MillisOfAlternateMinutes of all rows of the first, third and later such minutes, then of the others
      */
     record Summary(
             Histogram overall,
@@ -43,7 +45,8 @@ final class LatencyRecorder {
             long longestGapMillis,
             Instant start,
             List<Long> maxMillisBySecond,
-            List<Long> p99MillisByMinute) {}
+            List<Long> p99MillisByMinute,
+            List<Long> p99MillisOfAlternateMinutes) {}
 
     /** {@code sendTimes} maps a watermark to the scheduled send time of the record that reaches it. */
     LatencyRecorder(LongFunction<OptionalLong> sendTimes, long warmUpEndNanos) {
@@ -107,9 +110,21 @@ final class LatencyRecorder {
                         roundUpToMillis(longestGapNanos),
                         Instant.EPOCH.plusNanos(warmUpEndNanos),
                         List.copyOf(maxMillisBySecond),
-                        latenciesByMinute.headMap(countMeasuredMinutes()).values().stream()
-                                .map(minute -> minute.getValueAtPercentile(99))
-                                .toList()));
+                        computeP99Millis(minute -> minute),
+                        computeP99Millis(minute -> minute % 2)));
+    }
+
+    /** Returns the 99th percentile of each group of the measured minutes. */
+    private List<Long> computeP99Millis(LongUnaryOperator groupOfMinute) {
+        SortedMap<Long, Histogram> groups = new TreeMap<>();
+        latenciesByMinute
+                .headMap(countMeasuredMinutes())
+                .forEach((minute, latencies) -> groups.computeIfAbsent(
+                                groupOfMinute.applyAsLong(minute), _ -> new Histogram(SIGNIFICANT_DIGITS))
+                        .add(latencies));
+        return groups.values().stream()
+                .map(latencies -> latencies.getValueAtPercentile(99))
+                .toList();
     }
 
     /** Rounds to the nearest count, because the last records of a feed are sent around its end. */

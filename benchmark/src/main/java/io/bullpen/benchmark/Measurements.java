@@ -150,6 +150,7 @@ record Measurements(
         addPercentiles(section, "trade_to_visible", summary.visible());
         section.addValue("longest_output_gap_ms", summary.longestGapMillis());
         section.addValue("p99_ms_by_minute", summary.p99MillisByMinute());
+        section.addValue("p99_ms_of_alternate_minutes", summary.p99MillisOfAlternateMinutes());
         section.addValue("max_ms_by_second", summary.maxMillisBySecond());
         section.addValue(
                 "seconds_above_2000_ms",

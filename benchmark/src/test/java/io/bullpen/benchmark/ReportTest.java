@@ -97,6 +97,22 @@ class ReportTest {
         return Benchmark.buildReport(Map.of("workers", 2), verification, measurements);
     }
 
+    @Test
+    void poolsTheRowsOfAlternateMinutes() {
+        var recorder = new LatencyRecorder(OptionalLong::of, 0);
+        int[] latencyMillis = {100, 200, 900, 400};
+        int[] rowCounts = {1000, 1000, 1, 1000};
+        for (int minute = 0; minute < 4; minute++) {
+            long sendNanos = (60 * minute + 59) * 1000 * MILLISECOND;
+            recorder.recordRows("query", sendNanos, sendNanos + latencyMillis[minute] * MILLISECOND, rowCounts[minute]);
+        }
+
+        LatencyRecorder.Summary summary = recorder.summarizeLatency().orElseThrow();
+
+        assertThat(summary.p99MillisByMinute()).containsExactly(100L, 200L, 900L, 400L);
+        assertThat(summary.p99MillisOfAlternateMinutes()).containsExactly(100L, 400L);
+    }
+
     /** The feed reaches each watermark up to 5 s after 200 ms, and its warm-up ends at 1 s. */
     private static LatencyRecorder recordLatencies() {
         var recorder = new LatencyRecorder(
