@@ -103,7 +103,7 @@ class ReportTest {
         int[] latencyMillis = {100, 200, 900, 400};
         int[] rowCounts = {1000, 1000, 1, 1000};
         for (int minute = 0; minute < 4; minute++) {
-            long sendNanos = (60 * minute + 59) * 1000 * MILLISECOND;
+            long sendNanos = (60L * minute + 59) * 1000 * MILLISECOND;
             recorder.recordRows("query", sendNanos, sendNanos + latencyMillis[minute] * MILLISECOND, rowCounts[minute]);
         }
 

@@ -5,22 +5,16 @@ import io.bullpen.catalog.Json;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
-import io.bullpen.environment.log.PartitionScanner;
-import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,12 +67,13 @@ public final class CheckpointStore {
         if (writerCount == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
+        String sourceTopic = context.host().getNamespace().getCheckpointTopic(dataflowId);
         int firstKeyGroup = KeyGroups.getFirst(context.id().index(), context.getTaskCount());
         int lastKeyGroup = KeyGroups.getFirst(context.id().index() + 1, context.getTaskCount()) - 1;
         return Futures.collectAll(IntStream.rangeClosed(
                         KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
-                .mapToObj(task ->
-                        listFiles(dataflowId, checkpoint, task).thenCompose(files -> readFiles(dataflowId, files)))
+                .mapToObj(
+                        task -> CheckpointReader.readTaskState(context.host().getLog(), sourceTopic, checkpoint, task))
                 .toList());
     }
 
@@ -106,53 +101,5 @@ public final class CheckpointStore {
         return writer.commit(List.of(StoredFormat.CHECKPOINT.encodeRecords(partition, name, contents)))
                 .thenApply(offsets -> new Checkpoint.StateFile(
                         name, partition.index(), Objects.requireNonNull(offsets.get(partition)), byteCount));
-    }
-
-    private CompletableFuture<List<Checkpoint.StateFile>> listFiles(int dataflowId, Checkpoint checkpoint, int task) {
-        int firstTask = checkpoint.taskStates().size();
-        if (task < firstTask) {
-            return CompletableFuture.completedFuture(checkpoint.taskStates().get(task));
-        }
-        for (Checkpoint.IndexFile index : checkpoint.indexFiles()) {
-            int entry = task - firstTask;
-            if (entry < index.taskCount()) {
-                return readFile(dataflowId, index.file())
-                        .thenApply(bytes -> JSON.decodeValue(bytes, Index.class)
-                                .taskStates()
-                                .get(entry));
-            }
-            firstTask += index.taskCount();
-        }
-        throw new IllegalArgumentException("the checkpoint has no task " + task);
-    }
-
-    private CompletableFuture<List<ByteSlice>> readFiles(int dataflowId, List<Checkpoint.StateFile> files) {
-        return Futures.collectAll(
-                files.stream().map(file -> readFile(dataflowId, file)).toList());
-    }
-
-    private CompletableFuture<ByteSlice> readFile(int dataflowId, Checkpoint.StateFile file) {
-        ByteWriter state = new ByteWriter(Math.toIntExact(file.byteCount()));
-        LogPartition partition =
-                new LogPartition(context.host().getNamespace().getCheckpointTopic(dataflowId), file.partition());
-        Consumer<RecordCursor> visitor = record -> {
-            ByteSlice key = record.getKey();
-            if (key != null && key.decodeUtf8().equals(file.name())) {
-                StoredFormat.CHECKPOINT.decodeRecord(record, state);
-            }
-        };
-        return PartitionScanner.scanRange(
-                        context.host().getLog(), Runnable::run, partition, file.offsets(), file.byteCount(), visitor)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        MissingData.translateFailure("the records of state file " + file.name(), failure)))
-                .thenApply(_ -> {
-                    if (state.getLength() != file.byteCount()) {
-                        throw new QueryException(
-                                SqlState.DATA_CORRUPTED,
-                                "state file %s in %s has %d bytes, expected %d"
-                                        .formatted(file.name(), partition, state.getLength(), file.byteCount()));
-                    }
-                    return state.toSlice();
-                });
     }
 }

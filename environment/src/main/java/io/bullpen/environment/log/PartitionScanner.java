@@ -41,7 +41,9 @@ public final class PartitionScanner {
             LogPartition partition,
             OffsetRange range,
             Consumer<RecordCursor> visitor) {
-        return scanRange(log, executor, partition, range, MAX_FETCH_BYTES, visitor);
+        LogReader reader = log.openReader();
+        return scanRange(reader, executor, partition, range, MAX_FETCH_BYTES, visitor)
+                .whenComplete((_, _) -> reader.close());
     }
 
     /**
@@ -49,17 +51,16 @@ public final class PartitionScanner {
      * send megabytes of the records that follow a short range.
      */
     public static CompletableFuture<Void> scanRange(
-            LogService log,
+            LogReader reader,
             Executor executor,
             LogPartition partition,
             OffsetRange range,
             long expectedBytes,
             Consumer<RecordCursor> visitor) {
-        LogReader reader = log.openReader();
         int fetchBytes = Math.clamp(expectedBytes + FRAMING_BYTES, 1, MAX_FETCH_BYTES);
         PartitionScanner scanner = new PartitionScanner(reader, executor, partition, range.end(), fetchBytes, visitor);
         scanner.fetchFrom(range.start());
-        return scanner.result.whenComplete((_, _) -> reader.close());
+        return scanner.result;
     }
 
     /** Scans up to the partition's true end, so it sees every transaction whose commit returned before this call. */

@@ -1,0 +1,85 @@
+package io.bullpen.dataflow.task;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.StoredFormat;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.environment.log.RecordCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Reads the state files of one task over one connection, because all tasks of a cluster connect at the same time. */
+final class CheckpointReader {
+    private final LogReader reader;
+    private final String topic;
+
+    private CheckpointReader(LogReader reader, String topic) {
+        this.reader = reader;
+        this.topic = topic;
+    }
+
+    /** Returns the contents of the files that {@code task} wrote to {@code topic} for {@code checkpoint}, oldest first. */
+    static CompletableFuture<List<ByteSlice>> readTaskState(
+            LogService log, String topic, Checkpoint checkpoint, int task) {
+        LogReader reader = log.openReader();
+        CheckpointReader files = new CheckpointReader(reader, topic);
+        return files.listFiles(checkpoint, task).thenCompose(files::readFiles).whenComplete((_, _) -> reader.close());
+    }
+
+    private CompletableFuture<List<Checkpoint.StateFile>> listFiles(Checkpoint checkpoint, int task) {
+        int firstTask = checkpoint.taskStates().size();
+        if (task < firstTask) {
+            return CompletableFuture.completedFuture(checkpoint.taskStates().get(task));
+        }
+        for (Checkpoint.IndexFile index : checkpoint.indexFiles()) {
+            int entry = task - firstTask;
+            if (entry < index.taskCount()) {
+                return readFile(index.file())
+                        .thenApply(bytes ->
+                                StateIndex.decodeIndex(bytes).taskStates().get(entry));
+            }
+            firstTask += index.taskCount();
+        }
+        throw new IllegalArgumentException("the checkpoint has no task " + task);
+    }
+
+    private CompletableFuture<List<ByteSlice>> readFiles(List<Checkpoint.StateFile> files) {
+        List<ByteSlice> contents = new ArrayList<>();
+        CompletableFuture<Void> previous = CompletableFuture.allOf();
+        for (Checkpoint.StateFile file : files) {
+            previous = previous.thenCompose(_ -> readFile(file)).thenAccept(contents::add);
+        }
+        return previous.thenApply(_ -> contents);
+    }
+
+    private CompletableFuture<ByteSlice> readFile(Checkpoint.StateFile file) {
+        ByteWriter state = new ByteWriter(Math.toIntExact(file.byteCount()));
+        LogPartition partition = new LogPartition(topic, file.partition());
+        Consumer<RecordCursor> visitor = record -> {
+            ByteSlice key = record.getKey();
+            if (key != null && key.decodeUtf8().equals(file.name())) {
+                StoredFormat.CHECKPOINT.decodeRecord(record, state);
+            }
+        };
+        return PartitionScanner.scanRange(reader, Runnable::run, partition, file.offsets(), file.byteCount(), visitor)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        MissingData.translateFailure("the records of state file " + file.name(), failure)))
+                .thenApply(_ -> {
+                    if (state.getLength() != file.byteCount()) {
+                        throw new QueryException(
+                                SqlState.DATA_CORRUPTED,
+                                "state file %s in %s has %d bytes, expected %d"
+                                        .formatted(file.name(), partition, state.getLength(), file.byteCount()));
+                    }
+                    return state.toSlice();
+                });
+    }
+}
