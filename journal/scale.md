@@ -178,3 +178,45 @@ answers none of the questions, so I did not build it.
 
 The run cost 435 core-hours, where I had estimated 280: starting 771 machines took 11 minutes, and all were charged from the
 first. It was not repeated. Its sample happened to be three selective queries, and so is small.
+
+## Fourth round: what still grew with workers squared
+
+`GrowthBenchmark` counted messages between nodes, but not what nodes read from Kafka. Every worker reads the catalog, and each change
+to a dataflow recorded its whole entry: all task slots, all state files and all output positions. A recovery did that twice, and
+a merge twice. Every task also had a link to task 0, only to report its checkpoint part.
+
+| option | finding |
+| --- | --- |
+| One record per task in the checkpoint topic | Not built. Kafka returns whole batches, so each task would still receive all of them. |
+| The coordinator sends each worker its assignment | Not built. It needs 1,000 more TLS links during a recovery, and a second durable copy for the next leader. |
+| Each state file names its predecessors | Not built. It saves a factor of six and stays quadratic. |
+| Differences in the catalog, and an index file per grid row | Chosen (07e9dc2). It adds one commit to each checkpoint of more than 32 tasks. |
+
+| simulated workers | catalog bytes per recovery, before | after | links of the busiest worker, before | after |
+| --- | --- | --- | --- | --- |
+| 10 | 6,548 | 2,950 | 19 | 19 |
+| 200 | 72,823 | 5,232 | 227 | 55 |
+| 1,000 | 357,079 | 10,153 | 1,062 | 125 |
+
+The logs of the third round also explain its recovery of 9 s on 200 workers:
+
+| phase | seconds | change |
+| --- | --- | --- |
+| detection, fencing and activation | about 0.9 | none |
+| until the first step | 1.9 | Each task opened a Kafka client for each of up to 12 state files. It now opens one per predecessor (7befa6b). |
+| the first step | 2.5 | All tasks after the lost one moved down an index, so many opened new TLS links. Now only the last worker moves (07e9dc2). |
+| replay up to the committed output, and the first commit | about 3 | none |
+
+### The question for 200 machines
+
+Does the checkpoint case hold there? The third round had three minutes with checkpoints and three without. A stall of 0.6 s sets a
+minute's p99, and one minute had such a stall. That worker had finished its part of the checkpoint 1.5 s earlier, but nothing
+recorded whether its process, its machine or a link had stopped.
+
+This plan was written before the run:
+
+- One run, with ten measured minutes that alternate. It is reported whatever it shows, beside the earlier one.
+- The target is met if the p99 of all rows of the minutes with checkpoints is at most 10% above that of the others.
+- A real-time process on each node records every delay of its own timer, the stolen CPU time and TCP's retransmission timeouts.
+  The JVMs log their safepoints.
+- The pause, the hot symbol and the kill are repeated, since the recovery code has changed.

@@ -12,6 +12,7 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
+import io.bullpen.dataflow.task.TaskId;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
@@ -150,16 +151,19 @@ final class GenerationManager {
             return null;
         }
         boolean onlyAdds = !generation.tasks().isEmpty() && keepsAll;
-        return onlyAdds && isAwaitingCheckpoint(dataflow) ? null : new Restart(dataflow);
+        return onlyAdds && isAwaitingCheckpoint(dataflow, generation) ? null : new Restart(dataflow);
     }
 
     /** Output stalls while a new generation replays from the last checkpoint, which is least right after one. */
-    private boolean isAwaitingCheckpoint(DataflowEntry dataflow) {
+    private boolean isAwaitingCheckpoint(DataflowEntry dataflow, Generation generation) {
         ClusterStatus status = membership.sampleStatus();
         long checkpointNanos = status.findCheckpoint(dataflow).timeNanos();
-        CheckpointWait wait = checkpointWaits.computeIfAbsent(
-                dataflow.id(),
-                _ -> new CheckpointWait(checkpointNanos, term.getElapsedMillis() + CHECKPOINT_WAIT_MILLIS));
+        CheckpointWait wait = checkpointWaits.computeIfAbsent(dataflow.id(), id -> {
+            environment.sendMessage(
+                    generation.tasks().getFirst().address(),
+                    new NodeMessage.CheckpointRequest(new TaskId(id, generation.number(), 0)));
+            return new CheckpointWait(checkpointNanos, term.getElapsedMillis() + CHECKPOINT_WAIT_MILLIS);
+        });
         return checkpointNanos == wait.checkpointNanos()
                 && status.findCommittedNanos(dataflow) > checkpointNanos
                 && term.getElapsedMillis() < wait.deadlineMillis();

@@ -36,6 +36,9 @@ public sealed interface NodeMessage {
     /** Confirms a {@link HoldRequest}. */
     record HoldReply(TaskId task, long catalogVersion, long earliestCutNanos) implements NodeMessage {}
 
+    /** Asks the sequencer in {@code task} for a checkpoint, from which a planned generation will start. */
+    record CheckpointRequest(TaskId task) implements NodeMessage {}
+
     /** Carries a sample of one task's source rows to the leader. */
     record ReaderSample(int dataflowId, SampleReport report) implements NodeMessage {}
 

@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -153,6 +154,8 @@ public final class Worker implements AutoCloseable {
             if (task != null) {
                 task.deliverMessage(senderIndex, content);
             }
+        } else if (message instanceof NodeMessage.CheckpointRequest(TaskId task)) {
+            Optional.ofNullable(tasks.get(task)).ifPresent(Task::requestCheckpoint);
         } else if (message instanceof NodeMessage.HoldRequest request) {
             scope.execute(() -> onHoldRequest(request));
         } else if (message instanceof NodeMessage.ProfileRequest request) {

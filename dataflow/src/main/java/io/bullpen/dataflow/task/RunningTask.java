@@ -8,6 +8,7 @@ import io.bullpen.environment.log.LogWriter;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of a task that is entitled to write, and reports their progress to the sequencer. */
@@ -84,6 +85,10 @@ final class RunningTask {
             reader.holdRecords(version);
         }
         return sequencer == null ? Long.MIN_VALUE : sequencer.holdSteps(version);
+    }
+
+    void requestCheckpoint() {
+        Objects.requireNonNull(sequencer).requestCheckpoint();
     }
 
     Map<String, OperatorProfile> profileQuery(int queryId) {

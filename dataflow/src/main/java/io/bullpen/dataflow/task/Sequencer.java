@@ -41,6 +41,7 @@ final class Sequencer {
     /** True if the plan at {@code lastEnd} has changed since the step that ended there was announced. */
     private boolean planOutdated;
 
+    private boolean checkpointRequested;
     private long heldVersion = -1;
     private long lastStep;
     private Position lastEnd;
@@ -92,6 +93,10 @@ final class Sequencer {
     long holdSteps(long version) {
         heldVersion = Math.max(heldVersion, version);
         return lastStep == 0 ? Long.MIN_VALUE : lastEnd.roundUpToTime();
+    }
+
+    void requestCheckpoint() {
+        checkpointRequested = true;
     }
 
     private PlanVersion computePlanVersion(Catalog source) {
@@ -167,9 +172,9 @@ final class Sequencer {
                 catalog.getStream(context.dataflow().table()).timing().checkpointIntervalNanos();
         long intervalMillis = optionNanos == null ? defaultMillis : TimeUnit.NANOSECONDS.toMillis(optionNanos);
         Long lastCutNanos = cutTimes.floor(end.timeNanos());
-        return lastCutNanos != null && lastCutNanos > checkpoints.getPosition().timeNanos()
-                ? Math.min(intervalMillis, defaultMillis)
-                : intervalMillis;
+        boolean passedCut =
+                lastCutNanos != null && lastCutNanos > checkpoints.getPosition().timeNanos();
+        return passedCut || checkpointRequested ? Math.min(intervalMillis, defaultMillis) : intervalMillis;
     }
 
     private void startStep(Position end, boolean full) {
@@ -179,6 +184,7 @@ final class Sequencer {
         boolean checkpoint = isCheckpointDue(end);
         if (checkpoint) {
             checkpoints.openCheckpoint(end);
+            checkpointRequested = false;
         }
         lastStep++;
         lastEnd = end;

@@ -99,6 +99,11 @@ public final class Task {
         postEvent(task -> acknowledge.accept(task.hold(version, includeReader)));
     }
 
+    /** Makes the sequencer take its next checkpoint within the default interval, even if the table's is longer. */
+    public void requestCheckpoint() {
+        postEvent(RunningTask::requestCheckpoint);
+    }
+
     /** Passes the counters of a query's operators, by node ID, to {@code receiver}. */
     public void profileQuery(int queryId, Consumer<Map<String, OperatorProfile>> receiver) {
         postEvent(task -> receiver.accept(task.profileQuery(queryId)));

@@ -41,6 +41,22 @@ class TableOptionsTest extends ClusterFixture {
     }
 
     @Test
+    void addsAWorkerAtANewCheckpointDespiteALongCheckpointInterval() {
+        startCluster("off");
+        runFeed(5000);
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runFeed(10_000);
+        long checkpointNanos = getCheckpointNanos();
+
+        cluster.startWorker("added", 1);
+        runFeed(3000);
+
+        assertThat(getCatalog().listAssignedSlots()).hasSize(3);
+        assertThat(getCheckpointNanos()).isGreaterThan(checkpointNanos + 9_000_000_000L);
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void idleTimeoutReleasesAStalledTable() {
         startCluster("off");
         runFeed(3000);
