@@ -29,8 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Coordinator implements ClusterControl, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
-    private static final int LEASE_POLL_MILLIS = 500;
-    private static final int LEASE_TIMEOUT_POLLS = 8;
+    private static final int RETRY_MILLIS = 500;
 
     private final LeaderEntry identity;
     private final NodeEnvironment environment;
@@ -38,10 +37,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final CatalogLog catalogLog;
     private final StatisticsStore statistics = new StatisticsStore();
     private final ProfileRequests profiles;
+    private final LeaseMonitor lease = new LeaseMonitor();
     private volatile @Nullable Leader leader;
     private @Nullable Scope term;
-    private long leaseOffset;
-    private int unchangedPollCount;
 
     /** {@code sqlAddress} is the {@code host:port} to which standbys forward SQL clients while this node leads. */
     public Coordinator(String id, String sqlAddress, NodeEnvironment environment) {
@@ -53,7 +51,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     public void start() {
-        environment.startTransport(message -> scope.execute(() -> onMessage(message)), _ -> {});
+        environment.startTransport(
+                message -> scope.execute(() -> onMessage(message)),
+                address -> scope.execute(() -> lease.onLinkFailure(address)));
         scope.execute(() -> {
             scope.addCloseAction(() -> Optional.ofNullable(term).ifPresent(Scope::close));
             createTopics();
@@ -143,14 +143,16 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                 environment.log().listOffsets(leaseTopic),
                 offsets -> {
                     long offset = offsets.getFirst().end();
-                    unchangedPollCount = offset == leaseOffset ? unchangedPollCount + 1 : 0;
-                    leaseOffset = offset;
+                    lease.onLeaseOffset(offset);
                     LeaderEntry recorded = getCatalog().leader();
                     boolean vacant = recorded == null ? offset == 0 : recorded.equals(identity);
-                    if (vacant || unchangedPollCount >= LEASE_TIMEOUT_POLLS) {
+                    if (vacant || lease.hasExpired(recorded)) {
                         startTerm();
                     } else {
-                        scope.schedule(LEASE_POLL_MILLIS, this::pollLease);
+                        if (recorded != null) {
+                            environment.sendMessage(recorded.address(), new NodeMessage.Ping());
+                        }
+                        scope.schedule(LeaseMonitor.POLL_MILLIS, this::pollLease);
                     }
                 },
                 failure -> retryLater(failure, this::pollLease));
@@ -173,18 +175,20 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                         Leader elected = new Leader(environment, newTerm, writer, statistics);
                         elected.start();
                         leader = elected;
-                        new PlanAdapter(this, elected.getSamples(), newTerm).start();
-                        new StrategyAdapter(this, newTerm).start();
-                        startMonitors(newTerm, writer);
+                        startMonitors(newTerm, writer, elected.getSamples());
                     });
         });
     }
 
-    private void startMonitors(Scope newTerm, CatalogWriter writer) {
+    private void startMonitors(Scope newTerm, CatalogWriter writer, SampleCollector samples) {
+        LatencyMonitor latency = new LatencyMonitor(this, newTerm);
+        latency.start();
+        new PlanAdapter(this, samples, latency, newTerm).start();
+        new StrategyAdapter(this, newTerm).start();
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
-        new DataflowMerger(this, environment, newTerm).start();
+        new DataflowMerger(this, environment, latency, newTerm).start();
         new QueryLimiter(this, newTerm).start();
         new QueryCollector(this, newTerm).start();
         new StorageCollector(environment, writer, newTerm).start();
@@ -196,7 +200,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
             return;
         }
         LOGGER.warn("Coordinator {} is a standby: {}", identity.nodeId(), failure.getMessage());
-        unchangedPollCount = 0;
-        scope.schedule(LEASE_POLL_MILLIS, action);
+        lease.resetTimeout();
+        scope.schedule(RETRY_MILLIS, action);
     }
 }

@@ -12,7 +12,9 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.data.Position;
 import io.bullpen.environment.Scope;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,12 +30,14 @@ import org.slf4j.LoggerFactory;
  *   <li>The primary's tasks add the state in that checkpoint to their own, and continue in the same generation.
  * </ol>
  *
- * <p>The primary waits in step 2, so a merge that takes too long is canceled and tried again later.
+ * <p>The primary waits in step 2, so a merge is deferred while its latency is high, and one that takes too long is
+ * canceled and tried again later.
  */
 final class DataflowMerger {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataflowMerger.class);
     private static final int POLL_MILLIS = 25;
     private static final long MAX_LAG_NANOS = 500_000_000;
+    private static final int MAX_DEFERRAL_MILLIS = 60_000;
     private static final int FIRST_TIMEOUT_MILLIS = 1000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
@@ -42,14 +46,17 @@ final class DataflowMerger {
 
     private final ClusterControl control;
     private final NodeEnvironment environment;
+    private final LatencyMonitor latency;
     private final Scope term;
+    private final Map<Integer, Long> caughtUpMillisBySource = new HashMap<>();
     private int failureCount;
     private long proposedMillis;
     private long nextAttemptMillis = Long.MIN_VALUE;
 
-    DataflowMerger(ClusterControl control, NodeEnvironment environment, Scope term) {
+    DataflowMerger(ClusterControl control, NodeEnvironment environment, LatencyMonitor latency, Scope term) {
         this.control = control;
         this.environment = environment;
+        this.latency = latency;
         this.term = term;
         proposedMillis = term.getElapsedMillis();
     }
@@ -59,6 +66,9 @@ final class DataflowMerger {
     }
 
     private CompletableFuture<?> advanceMerges() {
+        caughtUpMillisBySource
+                .keySet()
+                .retainAll(control.getCatalog().dataflows().keySet());
         Collection<DataflowEntry> dataflows = control.getCatalog().dataflows().values();
         for (DataflowEntry primary : dataflows) {
             for (Merge merge : primary.merges()) {
@@ -72,7 +82,9 @@ final class DataflowMerger {
         }
         for (DataflowEntry primary : dataflows) {
             for (DataflowEntry source : dataflows) {
-                if (term.getElapsedMillis() >= nextAttemptMillis && canMerge(source, primary)) {
+                if (term.getElapsedMillis() >= nextAttemptMillis
+                        && canMerge(source, primary)
+                        && !isDeferred(source, primary)) {
                     return proposeMerge(source.id(), primary.id());
                 }
             }
@@ -92,6 +104,14 @@ final class DataflowMerger {
                 && sourceNanos + MAX_LAG_NANOS >= status.findCommittedNanos(primary)
                 // The checkpoint of the merge normally commits them, so only a retry waits for an earlier one.
                 && (failureCount == 0 || hasCommittedSideOutputs(source, status.findCheckpoint(source)));
+    }
+
+    /** The deferral is limited, because the second pass over the stream may itself be what keeps the latency high. */
+    private boolean isDeferred(DataflowEntry source, DataflowEntry primary) {
+        long caughtUpMillis = caughtUpMillisBySource.computeIfAbsent(source.id(), _ -> term.getElapsedMillis());
+        boolean hasHeadroom = latency.getEstimate(primary).isSettled()
+                && latency.getEstimate(source).isLow();
+        return !hasHeadroom && term.getElapsedMillis() < caughtUpMillis + MAX_DEFERRAL_MILLIS;
     }
 
     private static boolean hasCommittedSideOutputs(DataflowEntry source, ReplayMark checkpoint) {

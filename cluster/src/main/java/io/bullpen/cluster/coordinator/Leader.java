@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * statement, because the statement may need the reassigned dataflow to answer a hold.
  */
 final class Leader {
+    static final int LEASE_RENEWAL_MILLIS = 1000;
+
     private static final int TICK_MILLIS = 50;
-    private static final int LEASE_RENEWAL_MILLIS = 1000;
     private static final int OPERATION_TIMEOUT_MILLIS = 60_000;
 
     private final NodeEnvironment environment;

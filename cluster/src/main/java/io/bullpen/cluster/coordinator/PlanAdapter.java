@@ -30,12 +30,14 @@ public final class PlanAdapter {
 
     private final ClusterControl control;
     private final SampleCollector samples;
+    private final LatencyMonitor latency;
     private final Scope term;
     private final Map<Integer, List<String>> routingColumnsByQueryId = new HashMap<>();
 
-    PlanAdapter(ClusterControl control, SampleCollector samples, Scope term) {
+    PlanAdapter(ClusterControl control, SampleCollector samples, LatencyMonitor latency, Scope term) {
         this.control = control;
         this.samples = samples;
+        this.latency = latency;
         this.term = term;
     }
 
@@ -50,7 +52,9 @@ public final class PlanAdapter {
             List<KeySplit> current =
                     catalog.getPlan(dataflow.id()).getLatest().choices().keySplits();
             List<KeySplit> chosen = chooseSplits(catalog, dataflow, current);
-            if (!chosen.equals(current)) {
+            // A dataflow that misses the latency target, or approaches it for the first time, may need the split
+            // urgently.
+            if (!chosen.equals(current) && !latency.getEstimate(dataflow).isRecovering()) {
                 return recordSplits(dataflow.id(), chosen).exceptionally(failure -> {
                     LOGGER.warn("Dataflow {} keeps its plan version: {}", dataflow.id(), failure.toString());
                     return catalog;

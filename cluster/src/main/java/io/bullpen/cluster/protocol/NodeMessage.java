@@ -48,6 +48,9 @@ public sealed interface NodeMessage {
     /** Answers a {@link ProfileRequest}. */
     record ProfileReply(long requestId, Map<String, OperatorProfile> profilesByNodeId) implements NodeMessage {}
 
+    /** Opens a standby's link to the leader, so that the transport reports the leader's exit. It has no reply. */
+    record Ping() implements NodeMessage {}
+
     /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */
     record WorkerIdentity(String id, long incarnation, String address, int threadCount) {}
 

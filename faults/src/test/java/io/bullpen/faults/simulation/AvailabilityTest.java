@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.dataflow.task.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
@@ -57,6 +58,22 @@ class AvailabilityTest {
         assertThat(countRowsDuring(5000)).isPositive();
         assertThat(cluster.findLeader().orElseThrow().getStatus().workers())
                 .allMatch(worker -> worker.state() == ClusterStatus.State.ACTIVE);
+    }
+
+    @Test
+    void keepsLeaderThatOnlyTheStandbyCannotReach() {
+        Coordinator leader = cluster.findLeader().orElseThrow();
+        cluster.getNetwork().cutLink(COORDINATORS.getLast(), COORDINATORS.getFirst(), FEED_MILLIS);
+
+        assertThat(simulator.runUntil(() -> !leader.isLeader(), 60_000)).isFalse();
+    }
+
+    @Test
+    void replacesKilledLeaderBeforeTheFullLeaseTimeout() {
+        cluster.getProcess(COORDINATORS.getFirst()).kill();
+
+        assertThat(simulator.runUntil(() -> cluster.findLeader().isPresent(), 2900))
+                .isTrue();
     }
 
     @Test

@@ -88,6 +88,22 @@ class HotKeyTest {
         assertThat(listSplitKeys()).startsWith("second").doesNotContain("first");
     }
 
+    @Test
+    void defersAPlanChangeUntilLatencyHasSettledAfterAMissedTarget() {
+        cluster.getProcess("worker-2").delayCommits("bullpen.output", 2500);
+        runFeed("first", 8);
+        assertThat(listSplitKeys()).startsWith("first");
+        cluster.getProcess("worker-2").delayCommits("bullpen.output", 600);
+        runFeed("first", 3);
+
+        runFeed("second", 4);
+        assertThat(listSplitKeys()).startsWith("first");
+
+        cluster.getProcess("worker-2").delayCommits("bullpen.output", 0);
+        runFeed("second", 5);
+        assertThat(listSplitKeys()).startsWith("second");
+    }
+
     private void runFeed(String hotKey, int durationSeconds) {
         RandomGenerator random = simulator.getRandom();
         for (int index = 0; index < durationSeconds * RECORDS_PER_SECOND; index++) {

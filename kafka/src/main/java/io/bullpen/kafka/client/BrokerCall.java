@@ -7,9 +7,13 @@ import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A request to one broker and, after {@link BrokerClient#executeCalls}, its outcome. */
 public final class BrokerCall {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerCall.class);
+
     private final Node broker;
     private final AbstractRequest.Builder<?> request;
     private @Nullable AbstractResponse response;
@@ -60,6 +64,13 @@ public final class BrokerCall {
     void onResponse(ClientResponse outcome, boolean canWaitLonger) {
         if (outcome.hasResponse()) {
             response = outcome.responseBody();
+            if (outcome.requestLatencyMs() > BrokerClient.PROBE_DELAY_MILLIS) {
+                LOG.info(
+                        "The Kafka broker at {} answered {} after {} ms",
+                        getAddress(),
+                        request.apiKey(),
+                        outcome.requestLatencyMs());
+            }
         } else if (outcome.wasTimedOut() && canWaitLonger) {
             failure = new SlowResponseException("the Kafka broker at %s did not answer within %d ms"
                     .formatted(getAddress(), outcome.requestLatencyMs()));

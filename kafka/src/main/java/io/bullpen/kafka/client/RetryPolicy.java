@@ -1,6 +1,8 @@
 package io.bullpen.kafka.client;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.utils.Timer;
@@ -25,6 +27,8 @@ public record RetryPolicy(Duration timeout, Duration propagationTimeout) {
      */
     public <T> T callWithRetries(Supplier<T> attempt) {
         Timer timer = MonotonicTime.INSTANCE.timer(timeout);
+        long startMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        Map<String, Integer> failureCounts = new LinkedHashMap<>();
         // Counts backoff rather than elapsed time, so that a pause of this process cannot confirm a single stale
         // answer.
         long missingMillis = 0;
@@ -32,8 +36,15 @@ public record RetryPolicy(Duration timeout, Duration propagationTimeout) {
                 ;
                 backoffMillis = Math.min(backoffMillis * 3 / 2, MAX_BACKOFF_MILLIS)) {
             try {
-                return attempt.get();
+                T result = attempt.get();
+                long durationMillis = MonotonicTime.INSTANCE.hiResClockMs() - startMillis;
+                if (durationMillis > BrokerClient.PROBE_DELAY_MILLIS && !failureCounts.isEmpty()) {
+                    LOG.info(
+                            "A Kafka request succeeded after {} ms and the failures {}", durationMillis, failureCounts);
+                }
+                return result;
             } catch (RetriableException e) {
+                failureCounts.merge(e.getClass().getSimpleName(), 1, Integer::sum);
                 timer.update();
                 if (e instanceof SlowResponseException) {
                     LOG.warn("Retrying with a longer timeout: {}", e.getMessage());

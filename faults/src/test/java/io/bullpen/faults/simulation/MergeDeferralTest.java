@@ -1,0 +1,46 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A merge stops the primary dataflow, so it waits while slow commits already raise that dataflow's latency. */
+class MergeDeferralTest extends ClusterFixture {
+    @BeforeEach
+    void startCatchUpWithSlowCommits() {
+        startCluster("off");
+        cluster.getProcess("worker").delayCommits("bullpen.output", 600);
+        runFeed(5000);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+    }
+
+    @Test
+    void mergesOnceLatencyHasFallen() {
+        assertThat(runFeedUntilMergeStarts(20_000)).isFalse();
+        assertThat(countRecords("bullpen.results.history")).isGreaterThan(400);
+
+        cluster.getProcess("worker").delayCommits("bullpen.output", 0);
+        runFeed(6000);
+
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void startsMergeAfterAMinuteIfLatencyStaysHigh() {
+        assertThat(runFeedUntilMergeStarts(60_000)).isFalse();
+        assertThat(runFeedUntilMergeStarts(10_000)).isTrue();
+    }
+
+    private boolean runFeedUntilMergeStarts(int timeoutMillis) {
+        int primaryId = getProgress("totals").entry().dataflowId();
+        for (int elapsedMillis = 0; elapsedMillis < timeoutMillis; elapsedMillis += 100) {
+            runFeed(100);
+            if (!getCatalog().listMerges(primaryId).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
