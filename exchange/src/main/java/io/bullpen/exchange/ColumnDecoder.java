@@ -57,9 +57,9 @@ final class ColumnDecoder {
         }
     }
 
-    ColumnDecoder(SqlType type, int taskCount) {
+    ColumnDecoder(SqlType type) {
         rows = new Vector(type);
-        strings = type.kind() == TypeKind.VARCHAR ? new StringDecoder(taskCount) : null;
+        strings = type.kind() == TypeKind.VARCHAR ? new StringDecoder() : null;
     }
 
     /** Returns the vector that {@link #decodeRows} fills in every step. */

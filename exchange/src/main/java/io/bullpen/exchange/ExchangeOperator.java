@@ -1,5 +1,7 @@
 package io.bullpen.exchange;
 
+import io.bullpen.runtime.StageLink;
+
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
@@ -28,13 +30,13 @@ public final class ExchangeOperator implements Operator, StageChannel {
     private final Map<Expression, ExchangeReceiver.ReceivedColumn> columns = new HashMap<>();
 
     public ExchangeOperator(
-            PhysicalOperator.Exchange plan, InputBinder input, BatchConsumer downstream, int taskIndex, int taskCount) {
+            PhysicalOperator.Exchange plan, InputBinder input, BatchConsumer downstream, StageLink link, int taskIndex, int taskCount) {
         this.input = input;
         Routing routing = plan.routing() == null || taskCount == 1
                 ? new Routing.ToSingle(KeyGroups.getFirst(taskIndex, taskCount))
                 : plan.routing();
-        sender = new ExchangeSender(routing, plan.slicing(), input, taskCount);
-        receiver = new ExchangeReceiver(downstream, taskCount);
+        sender = new ExchangeSender(routing, plan.slicing(), input, link.addChannel(this), taskCount);
+        receiver = new ExchangeReceiver(downstream);
         if (plan.order() != null) {
             receiver.setSorter(new RowSorter(
                     plan.order(), expression -> addColumn(expression).bindSortColumn()));
@@ -62,23 +64,13 @@ public final class ExchangeOperator implements Operator, StageChannel {
     }
 
     @Override
-    public boolean isIdle() {
-        return sender.isEmpty();
+    public void flush() {
+        sender.sendBufferedRows();
     }
 
     @Override
-    public boolean hasMessage(int task) {
-        return sender.hasRows(task);
-    }
-
-    @Override
-    public void writeMessage(int task, ByteWriter target) {
-        sender.writeMessage(task, target);
-    }
-
-    @Override
-    public void receiveMessages(List<ByteSlice> messages) {
-        receiver.receiveMessages(messages);
+    public void receiveFrames(List<Frame> frames) {
+        receiver.receiveFrames(frames);
     }
 
     /** Returns the size of the receiver's columns, which grow to hold the largest step. */

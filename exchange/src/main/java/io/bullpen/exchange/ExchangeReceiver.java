@@ -1,5 +1,7 @@
 package io.bullpen.exchange;
 
+import io.bullpen.runtime.StageChannel;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlType;
@@ -13,13 +15,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the messages of a step, and emits their rows in batches. */
+/** Decodes the frames of a step, and emits their rows in batches. */
 final class ExchangeReceiver {
     /** An operator passes over the state of a batch's keys many times, so that state should fit the L2 cache and the TLB. */
     private static final int MAX_MEAN_BATCH_KEYS = 2048;
 
     private final BatchConsumer downstream;
-    private final int taskCount;
+    
     private final List<ColumnDecoder> decoders = new ArrayList<>();
     private final List<ColumnDecoder> sortedDecoders = new ArrayList<>();
     private final List<int[]> batchRows = new ArrayList<>();
@@ -68,9 +70,9 @@ final class ExchangeReceiver {
         }
     }
 
-    ExchangeReceiver(BatchConsumer downstream, int taskCount) {
+    ExchangeReceiver(BatchConsumer downstream) {
         this.downstream = downstream;
-        this.taskCount = taskCount;
+        
     }
 
     void setSorter(RowSorter sorter) {
@@ -78,12 +80,12 @@ final class ExchangeReceiver {
     }
 
     ReceivedColumn addColumn(SqlType type) {
-        decoders.add(new ColumnDecoder(type, taskCount));
+        decoders.add(new ColumnDecoder(type));
         return new ReceivedColumn(decoders.getLast());
     }
 
-    void receiveMessages(List<ByteSlice> messages) {
-        int rowCount = decodeMessages(messages);
+    void receiveFrames(List<StageChannel.Frame> frames) {
+int rowCount = readFrames(frames);
         if (rowCount == 0) {
             return;
         }
@@ -105,18 +107,16 @@ final class ExchangeReceiver {
         decoders.forEach(ColumnDecoder::finishStep);
     }
 
-    private int decodeMessages(List<ByteSlice> messages) {
+    private int readFrames(List<StageChannel.Frame> frames) {
         decoders.forEach(ColumnDecoder::startStep);
         int stepRowCount = 0;
-        for (int task = 0; task < messages.size(); task++) {
-            ByteReader source = new ByteReader(messages.get(task));
-            while (source.getRemaining() > WordCodec.PADDING_BYTES) {
-                int rowCount = source.readVarintAsInt();
-                for (ColumnDecoder decoder : decoders) {
-                    decoder.readBlock(task, source, stepRowCount, rowCount);
-                }
-                stepRowCount += rowCount;
-            }
+        for (StageChannel.Frame frame : frames) {
+ByteReader source = new ByteReader(frame.bytes());
+int rowCount = source.readVarintAsInt();
+for (ColumnDecoder decoder : decoders) {
+decoder.readBlock(frame.sender(), source, stepRowCount, rowCount);
+}
+stepRowCount += rowCount;
         }
         return stepRowCount;
     }

@@ -1,5 +1,8 @@
 package io.bullpen.exchange;
 
+import java.util.Objects;
+import io.bullpen.runtime.StageLink;
+
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.SqlType;
@@ -18,40 +21,56 @@ import org.jspecify.annotations.Nullable;
  * Divides the rows of a step among tasks.
  *
  * <pre>
- * message: | blocks | padding |
- * block:   | row count: varint | columns |
+ * frame: | row count: varint | columns |
  * </pre>
  *
  * <p>With few tasks it encodes each batch while that is in the cache. With many, it first collects enough rows to
- * amortize a block per task.
+ * amortize a frame per task.
  */
 final class ExchangeSender {
-    private static final int TARGET_BLOCK_ROWS = 256;
+    private static final int TARGET_FRAME_ROWS = 256;
 
     private final Router router;
     private final BoundColumns routingKeys;
     private final List<ColumnReader> readers = new ArrayList<>();
     private final List<ColumnEncoder> encoders = new ArrayList<>();
-    private final int[][] rowsByTask;
-    private final int[] rowCountsByTask;
-    private final ByteWriter[] blocksByTask;
+    private final StageLink.Outbox outbox;
+
+/** By task index. An element is null until its task first gets a row. */
+private final @Nullable Destination[] destinations;
+
+/** The destinations of the buffered rows. */
+private final List<Destination> pendingDestinations = new ArrayList<>();
+
+
     private final @Nullable SliceRouter sliceRouter;
     private int bufferedRowCount;
-    private int unsentMessageCount;
+    
+/** The buffered rows for one task. */
+private static final class Destination {
+final int task;
+int[] rows = {};
+int rowCount;
 
-    ExchangeSender(Routing routing, @Nullable Slicing slicing, InputBinder input, int taskCount) {
+Destination(int task) { this.task = task; }
+
+void addRow(int row) {
+if (rowCount == rows.length) { rows = Arrays.copyOf(rows, 2 * rowCount + 1); }
+rows[rowCount++] = row;
+}
+}
+
+    ExchangeSender(Routing routing, @Nullable Slicing slicing, InputBinder input, StageLink.Outbox outbox, int taskCount) {
+this.outbox = outbox;
         sliceRouter = slicing == null ? null : new SliceRouter(slicing, input);
         router = new Router(routing);
         routingKeys = new BoundColumns(routing.keys(), input);
-        rowsByTask = new int[taskCount][0];
-        rowCountsByTask = new int[taskCount];
-        blocksByTask = new ByteWriter[taskCount];
-        Arrays.setAll(blocksByTask, _ -> new ByteWriter(0));
+        destinations = new Destination[taskCount];
     }
 
     void addColumn(SqlType type, ColumnReader reader) {
         readers.add(reader);
-        encoders.add(new ColumnEncoder(type, rowsByTask.length));
+        encoders.add(new ColumnEncoder(type, destinations.length));
     }
 
     void beginStep(Step step) {
@@ -63,7 +82,7 @@ final class ExchangeSender {
     void addBatch(int rowCount) {
         for (int i = 0; i < readers.size(); i++) {
             if (!encoders.get(i).canAppend(readers.get(i).read())) {
-                encodeBufferedRows();
+                sendBufferedRows();
             }
         }
         int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
@@ -75,8 +94,7 @@ final class ExchangeSender {
             encoders.get(i).bufferRows(bufferedRowCount, readers.get(i).read(), rowCount);
         }
         bufferedRowCount += rowCount;
-        if (bufferedRowCount >= TARGET_BLOCK_ROWS * rowsByTask.length) {
-            encodeBufferedRows();
+        if (bufferedRowCount >= TARGET_FRAME_ROWS * destinations.length) { sendBufferedRows();
         }
     }
 
@@ -84,48 +102,35 @@ final class ExchangeSender {
         return sliceRouter != null;
     }
 
-    boolean isEmpty() {
-        return bufferedRowCount == 0 && unsentMessageCount == 0;
-    }
+    void sendBufferedRows() {
+for (Destination destination : pendingDestinations) {
+outbox.sendFrame(destination.task, frame -> writeRows(destination, frame));
+destination.rowCount = 0;
+}
+pendingDestinations.clear();
+bufferedRowCount = 0;
+}
 
-    boolean hasRows(int task) {
-        return rowCountsByTask[task] > 0 || blocksByTask[task].getLength() > 0;
-    }
+private void writeRows(Destination destination, ByteWriter frame) {
+frame.writeVarint(destination.rowCount);
+for (ColumnEncoder encoder : encoders) {
+encoder.writeRows(destination.task, destination.rows, destination.rowCount, frame);
+}
+}
 
-    void writeMessage(int task, ByteWriter target) {
-        encodeBufferedRows();
-        ByteWriter blocks = blocksByTask[task];
-        if (blocks.getLength() > 0) {
-            target.writeBytes(blocks.getArray(), 0, blocks.getLength());
-            WordCodec.writePadding(target);
-            blocks.setLength(0);
-            unsentMessageCount--;
-        }
-    }
+private void assignRows(int[] keyGroups, int rowCount) {
+for (int row = 0; row < rowCount; row++) {
+int task = KeyGroups.getOwner(keyGroups[row], destinations.length);
+Destination destination = destinations[task];
+if (destination == null || destination.rowCount == 0) { destination = addPendingDestination(task); }
+destination.addRow(bufferedRowCount + row);
+}
+}
 
-    private void encodeBufferedRows() {
-        for (int task = 0; bufferedRowCount > 0; task++) {
-            int rowCount = rowCountsByTask[task];
-            if (rowCount > 0) {
-                unsentMessageCount += blocksByTask[task].getLength() == 0 ? 1 : 0;
-                blocksByTask[task].writeVarint(rowCount);
-                for (ColumnEncoder encoder : encoders) {
-                    encoder.writeRows(task, rowsByTask[task], rowCount, blocksByTask[task]);
-                }
-                rowCountsByTask[task] = 0;
-                bufferedRowCount -= rowCount;
-            }
-        }
-    }
-
-    private void assignRows(int[] keyGroups, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            int task = KeyGroups.getOwner(keyGroups[row], rowsByTask.length);
-            int index = rowCountsByTask[task]++;
-            if (index == rowsByTask[task].length) {
-                rowsByTask[task] = Arrays.copyOf(rowsByTask[task], 2 * index + 1);
-            }
-            rowsByTask[task][index] = bufferedRowCount + row;
-        }
-    }
+private Destination addPendingDestination(int task) {
+Destination destination = Objects.requireNonNullElseGet(destinations[task], () -> new Destination(task));
+destinations[task] = destination;
+pendingDestinations.add(destination);
+return destination;
+}
 }

@@ -4,13 +4,14 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.StringDictionary;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /** Translates the channel codes of every {@link StringEncoder} of a column into one dictionary. */
 final class StringDecoder {
     private static final int MIN_COMPACTION_BYTES = 1 << 20;
 
-    private final Channel[] channels;
+    private final Int2ObjectMap<Channel> channelsBySender = new Int2ObjectOpenHashMap<>();
     private StringDictionary dictionary = new StringDictionary();
 
     /** The total over all channels. The dictionary also holds strings that channels knew before they restarted. */
@@ -24,10 +25,7 @@ final class StringDecoder {
         long knownBytes;
     }
 
-    StringDecoder(int taskCount) {
-        channels = new Channel[taskCount];
-        Arrays.setAll(channels, _ -> new Channel());
-    }
+    
 
     /** Returns the dictionary for a step. It is a new one if most of the previous one can no longer be referenced. */
     StringDictionary startStep() {
@@ -35,7 +33,7 @@ final class StringDecoder {
                 dictionary.getOffset(dictionary.size()) + (long) dictionary.size() * StringEncoder.ENTRY_OVERHEAD_BYTES;
         if (storedBytes > 2 * knownBytes + MIN_COMPACTION_BYTES) {
             StringDictionary compacted = new StringDictionary();
-            for (Channel channel : channels) {
+            for (Channel channel : channelsBySender.values()) {
                 for (int i = 0; i < channel.codeCount; i++) {
                     channel.codes[i] = compacted.intern(dictionary, channel.codes[i]);
                 }
@@ -47,12 +45,12 @@ final class StringDecoder {
 
     /** Reads the new strings of a message, and returns the dictionary code of each channel code. */
     int[] readStrings(int task, ByteReader source) {
-        Channel channel = channels[task];
+        Channel channel = channelsBySender.computeIfAbsent(task, _ -> new Channel());
         int knownCount = source.readVarintAsInt();
         knownBytes -= channel.knownBytes;
         if (knownCount == 0) {
             channel = new Channel();
-            channels[task] = channel;
+            channelsBySender.put(task, channel);
         } else if (knownCount != channel.codeCount) {
             throw new IllegalStateException(
                     "task " + task + " has sent " + knownCount + " strings, but " + channel.codeCount + " arrived");

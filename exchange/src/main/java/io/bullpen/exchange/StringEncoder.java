@@ -1,5 +1,7 @@
 package io.bullpen.exchange;
 
+import java.util.Arrays;
+
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Prefetcher;
 import io.bullpen.data.StringDictionary;
@@ -7,7 +9,8 @@ import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,8 @@ final class StringEncoder {
 
     private static final int MAX_KNOWN_BYTES = 64 << 20;
 
-    private final @Nullable Channel[] channels;
+    private final Int2ObjectMap<Channel> channelsByReceiver = new Int2ObjectOpenHashMap<>();
+private final int maxChannelBytes;
     private final IntArrayList newCodes = new IntArrayList();
 
     private StringDictionary dictionary = new StringDictionary();
@@ -50,7 +54,7 @@ final class StringEncoder {
     }
 
     StringEncoder(int taskCount) {
-        channels = new Channel[taskCount];
+        maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
     }
 
     /** Prepares to encode {@code rowCount} rows for all tasks together. */
@@ -63,10 +67,10 @@ final class StringEncoder {
         if (!rows.getDictionary().equals(dictionary)) {
             replaceDictionary(rows.getDictionary());
         }
-        Channel channel = channels[task];
-        if (channel == null || channel.knownBytes > MAX_KNOWN_BYTES / channels.length) {
+        Channel channel = channelsByReceiver.get(task);
+        if (channel == null || channel.knownBytes > maxChannelBytes) {
             channel = new Channel(++lastChannelId);
-            channels[task] = channel;
+            channelsByReceiver.put(task, channel);
         }
         target.writeVarint(channel.codes.size());
         newCodes.clear();
@@ -125,6 +129,6 @@ final class StringEncoder {
         dictionary = replacement;
         recentUses = new long[0];
         lastChannelId = 0;
-        Arrays.fill(channels, null);
+        channelsByReceiver.clear();
     }
 }

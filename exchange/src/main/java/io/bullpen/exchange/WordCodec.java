@@ -11,10 +11,10 @@ import io.bullpen.data.ByteWriter;
  * | base: varint | width: byte | differences: width bytes each, little-endian |
  * </pre>
  *
- * <p>Both directions access 8 bytes at a time whatever the width, so a message ends with padding.
+ * <p>Both directions access 8 bytes at a time whatever the width, so decoding relies on the padding after a frame.
  */
 final class WordCodec {
-    static final int PADDING_BYTES = Long.BYTES;
+    
 
     private WordCodec() {}
 
@@ -36,9 +36,7 @@ final class WordCodec {
         target.setLength(start + count * width);
     }
 
-    static void writePadding(ByteWriter target) {
-        target.writeLong(0);
-    }
+    
 
     /** Returns a view of the next {@code count} words of {@code source}. */
     static EncodedWords readWords(ByteReader source, int count) {

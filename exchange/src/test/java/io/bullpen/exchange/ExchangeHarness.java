@@ -1,5 +1,10 @@
 package io.bullpen.exchange;
 
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.bullpen.runtime.StageChannel;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -24,11 +29,12 @@ final class ExchangeHarness {
                 columns.stream().map(column -> new Vector(column.type())).toList();
         final List<ColumnReader> output = new ArrayList<>();
         final List<List<Object>> received = new ArrayList<>();
-        final ExchangeOperator operator;
+        final List<StageChannel.Frame> inbox = new ArrayList<>();
+final ExchangeOperator operator;
 
         Task(PhysicalOperator.Exchange plan, int index, int count) {
             operator = new ExchangeOperator(
-                    plan, column -> () -> input.get(columns.indexOf(column)), this::receiveBatch, index, count);
+                    plan, column -> () -> input.get(columns.indexOf(column)), this::receiveBatch, _ -> (receiver, writer) -> addFrame(index, receiver, writer), index, count);
             columns.forEach(column -> output.add(operator.bindOutput(column)));
         }
 
@@ -65,16 +71,16 @@ final class ExchangeHarness {
 
     /** Delivers what has been sent, and returns the rows that each task emits. */
     List<List<List<Object>>> finishStep() {
-        sentBytes = 0;
-        return IntStream.range(0, tasks.size()).mapToObj(this::deliverMessages).toList();
-    }
+        tasks.forEach(task -> task.operator.flush());
+sentBytes = tasks.stream().flatMap(task -> task.inbox.stream()).mapToLong(frame -> frame.bytes().length()).sum();
+return tasks.stream().map(this::deliverFrames).toList();
+}
 
-    ByteSlice takeMessage(int sender, int receiver) {
-        ByteWriter message = new ByteWriter();
-        tasks.get(sender).operator.writeMessage(receiver, message);
-        sentBytes += message.getLength();
-        return ByteSlice.of(message.toSlice().copyBytes());
-    }
+/** Ends a step without delivering its frames. */
+void discardFrames() {
+tasks.forEach(task -> task.operator.flush());
+tasks.forEach(task -> task.inbox.clear());
+}
 
     /** Returns the size of all messages of the last step. */
     long getSentBytes() {
@@ -85,12 +91,18 @@ final class ExchangeHarness {
         return tasks.get(taskIndex).output.get(columns.indexOf(column)).read().getDictionary();
     }
 
-    private List<List<Object>> deliverMessages(int receiver) {
-        Task task = tasks.get(receiver);
-        task.received.clear();
-        task.operator.receiveMessages(IntStream.range(0, tasks.size())
-                .mapToObj(sender -> takeMessage(sender, receiver))
-                .toList());
-        return List.copyOf(task.received);
+    private void addFrame(int sender, int receiver, Consumer<ByteWriter> contentWriter) {
+ByteWriter content = new ByteWriter();
+contentWriter.accept(content);
+byte[] padded = Arrays.copyOf(content.getArray(), content.getLength() + StageChannel.Frame.PADDING_BYTES);
+tasks.get(receiver).inbox.add(new StageChannel.Frame(sender, new ByteSlice(padded, 0, content.getLength())));
+}
+
+private List<List<Object>> deliverFrames(Task task) {
+task.received.clear();
+task.inbox.sort(Comparator.comparingInt(StageChannel.Frame::sender));
+task.operator.receiveFrames(task.inbox);
+task.inbox.clear();
+return List.copyOf(task.received);
     }
 }

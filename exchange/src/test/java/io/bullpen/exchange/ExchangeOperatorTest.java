@@ -158,7 +158,7 @@ class ExchangeOperatorTest {
     void refusesChannelWithLostMessage() {
         var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NOTE), 1);
         harness.sendBatch(0, List.of(createRow("a")));
-        harness.takeMessage(0, 0);
+        harness.discardFrames();
         harness.sendBatch(0, List.of(createRow("a")));
 
         assertThatThrownBy(harness::finishStep).hasMessage("task 0 has sent 1 strings, but 0 arrived");

@@ -1,22 +1,20 @@
 package io.bullpen.runtime;
 
 import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import java.util.List;
 
-/** Carries one message per step from each task in one stage to each task in the next. Senders may be steps ahead. */
+/** One user of a {@link StageLink}. Its sending side may be steps ahead of its receiving side. */
+@FunctionalInterface
 public interface StageChannel {
-    /** Returns true only if no task has a message, which saves asking for each. */
-    default boolean isIdle() {
-        return false;
+    /** Sends what is still buffered when the sending stage has finished a step. */
+    default void flush() {}
+
+    /** Processes the frames of a step that has any. They are ordered by sender, and then as they were sent. */
+    void receiveFrames(List<Frame> frames);
+
+    /** The bytes of one {@link StageLink.Outbox#sendFrame} call in the task {@code sender}. */
+    record Frame(int sender, ByteSlice bytes) {
+        /** At least this many readable bytes follow a frame in its array, so that decoders can load whole words. */
+        public static final int PADDING_BYTES = Long.BYTES;
     }
-
-    /** Returns true if the current step has an unwritten message for {@code task}. */
-    boolean hasMessage(int task);
-
-    /** Appends the step's message for {@code task}, if there is one. */
-    void writeMessage(int task, ByteWriter target);
-
-    /** Processes the possibly empty message of each task for one step, by task index. */
-    void receiveMessages(List<ByteSlice> messages);
 }

@@ -72,14 +72,11 @@ final class BoundaryStages {
                 Router.createKeyGroupFunction(plan.placement(), plan.keys()),
                 taskCount,
                 operatorCount++);
-        SliceBoundaries boundaries = new SliceBoundaries(plan, operator, input.getScope(), placement);
+        int first = input.getStageIndex();
+SliceBoundaries boundaries = new SliceBoundaries(plan, operator, input.getScope(), placement, stages.getLink(first), stages.getLink(first + 1));
         input.getScope().addConsumer(boundaries::addToTails);
         input.getScope().addConsumer(computedRows);
-
-        int first = input.getStageIndex();
         stages.getStage(first).addFinishAction(boundaries::sendTails);
-        boundaries.listCombinerInputs().forEach(stages.getStage(first).getExchanges()::addExchange);
-        boundaries.listCombinerOutputs().forEach(stages.getStage(first + 1).getExchanges()::addExchange);
         stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
     }
 

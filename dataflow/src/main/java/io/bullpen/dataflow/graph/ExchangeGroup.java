@@ -1,9 +1,14 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.BitSet;
+import io.bullpen.runtime.StageLink;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.StageChannel;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,57 +17,62 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The exchanges of one stage, which share one message per destination and step. A message has one frame for each
- * exchange that has rows for the destination:
+ * The channels from one stage to the next, which share one message per receiver and step. A message without frames is
+ * empty.
  *
  * <pre>
- * | exchange index: varint | length: int32 | rows |
+ * message: | frames | padding |
+ * frame:   | channel index: varint | length: int32 | content |
  * </pre>
  */
-final class ExchangeGroup {
-    private final List<StageChannel> exchanges = new ArrayList<>();
+final class ExchangeGroup implements StageLink {
+    private final List<StageChannel> channels = new ArrayList<>();
     private final List<StepBuffer> buffers;
+    private final BitSet receivers = new BitSet();
 
     ExchangeGroup(int taskCount) {
         buffers = Stream.generate(StepBuffer::new).limit(taskCount).toList();
     }
 
-    void addExchange(StageChannel exchange) {
-        exchanges.add(exchange);
+    @Override
+    public Outbox addChannel(StageChannel channel) {
+        int channelIndex = channels.size();
+        channels.add(channel);
+        return (receiver, contentWriter) -> {
+            receivers.set(receiver);
+            ByteWriter message = buffers.get(receiver).getWriter();
+            message.writeVarint(channelIndex);
+            SizedBlocks.writeBlock(message, contentWriter);
+        };
     }
 
-    List<ByteSlice> writeMessages() {
-        for (int index = 0; index < exchanges.size(); index++) {
-            if (exchanges.get(index).isIdle()) {
-                continue;
-            }
-            for (int task = 0; task < buffers.size(); task++) {
-                writeFrame(index, task);
-            }
-        }
-        return buffers.stream().map(StepBuffer::takeBytes).toList();
+    /** Ends a step, and returns its messages by receiver. */
+    List<ByteSlice> takeMessages() {
+        channels.forEach(StageChannel::flush);
+        List<ByteSlice> messages = new ArrayList<>(Collections.nCopies(buffers.size(), ByteSlice.EMPTY));
+        receivers.stream().forEach(receiver -> {
+            StepBuffer buffer = buffers.get(receiver);
+            buffer.getWriter().writeLong(0);
+            messages.set(receiver, buffer.takeBytes());
+        });
+        receivers.clear();
+        return messages;
     }
 
     void receiveMessages(List<ByteSlice> messages) {
-        SortedMap<Integer, List<ByteSlice>> framesByExchange = new TreeMap<>();
+        Int2ObjectMap<List<StageChannel.Frame>> framesByChannel = new Int2ObjectOpenHashMap<>();
         for (int sender = 0; sender < messages.size(); sender++) {
-            ByteReader message = new ByteReader(messages.get(sender));
-            while (message.getRemaining() > 0) {
-                List<ByteSlice> frames = framesByExchange.computeIfAbsent(
-                        message.readVarintAsInt(),
-                        _ -> new ArrayList<>(Collections.nCopies(messages.size(), ByteSlice.EMPTY)));
-                frames.set(sender, SizedBlocks.readBlock(message));
+            if (messages.get(sender).length() > 0) {
+                readFrames(sender, new ByteReader(messages.get(sender)), framesByChannel);
             }
         }
-        framesByExchange.forEach((index, frames) -> exchanges.get(index).receiveMessages(frames));
+        framesByChannel.keySet().intStream().sorted().forEach(index -> channels.get(index).receiveFrames(framesByChannel.get(index)));
     }
 
-    private void writeFrame(int exchangeIndex, int task) {
-        StageChannel exchange = exchanges.get(exchangeIndex);
-        if (exchange.hasMessage(task)) {
-            ByteWriter message = buffers.get(task).getWriter();
-            message.writeVarint(exchangeIndex);
-            SizedBlocks.writeBlock(message, target -> exchange.writeMessage(task, target));
+    private static void readFrames(int sender, ByteReader message, Int2ObjectMap<List<StageChannel.Frame>> framesByChannel) {
+        while (message.getRemaining() > StageChannel.Frame.PADDING_BYTES) {
+            framesByChannel.computeIfAbsent(message.readVarintAsInt(), _ -> new ArrayList<>())
+                    .add(new StageChannel.Frame(sender, SizedBlocks.readBlock(message)));
         }
     }
 }

@@ -193,11 +193,7 @@ final class GraphBuilder {
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
                 new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
-            case PhysicalOperator.Exchange exchange -> {
-                ExchangeOperator operator = new ExchangeOperator(exchange, scope, downstream, taskIndex, taskCount);
-                stages.getStage(input.getStageIndex()).getExchanges().addExchange(operator);
-                yield operator;
-            }
+            case PhysicalOperator.Exchange exchange -> new ExchangeOperator(exchange, scope, downstream, stages.getLink(input.getStageIndex()), taskIndex, taskCount);
             case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " cannot be an inner node of a plan");

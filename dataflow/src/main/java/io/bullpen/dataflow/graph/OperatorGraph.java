@@ -90,7 +90,7 @@ public final class OperatorGraph implements TaskGraph {
         parts.openOutputs().forEach(output -> output.drainChunks(chunks));
         parts.openOutputs().clear();
         return new StageOutput(
-                stage.getExchanges().writeMessages(),
+                stage.getExchanges().takeMessages(),
                 chunks,
                 parts.computedRows().takeCount());
     }

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.StageLink;
+
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.stateless.FilterOperator;
@@ -22,6 +24,11 @@ final class StageList {
 
     Stage getStage(int index) {
         return stages.get(index);
+    }
+
+    /** Returns the link from the stage at {@code index} to the next. */
+    StageLink getLink(int index) {
+        return getStage(index).getExchanges();
     }
 
     /** Adds the {@code operator} that turns {@code input} into {@code output}. */

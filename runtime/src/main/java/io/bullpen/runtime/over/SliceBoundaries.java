@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.runtime.StageLink;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
@@ -36,14 +38,14 @@ public final class SliceBoundaries {
     private final OverState combined;
     private final Placement placement;
 
-    private final StateChannel initialChannel;
-    private final StateChannel tailChannel;
-    private final StateChannel boundaryChannel;
-    private final StateChannel finalChannel;
+    private final StageLink.Outbox initialOutbox;
+private final StageLink.Outbox tailOutbox;
+private final StageLink.Outbox boundaryOutbox;
+private final StageLink.Outbox finalOutbox;
 
     private final IntSet tailKeyIds = new IntLinkedOpenHashSet();
     private final IntArrayList loadedKeyIds = new IntArrayList();
-    private List<ByteSlice> finalStates = List.of();
+    private List<StageChannel.Frame> finalStates = List.of();
     private boolean initialStatesSent;
 
     /**
@@ -63,28 +65,15 @@ public final class SliceBoundaries {
 
     /** {@code slicedInput} has the sliced rows that {@code operator} receives two stages later. */
     public SliceBoundaries(
-            PhysicalOperator.Over plan, OverOperator operator, InputBinder slicedInput, Placement placement) {
-        this.placement = placement;
+            PhysicalOperator.Over plan, OverOperator operator, InputBinder slicedInput, Placement placement, StageLink toCombiners, StageLink fromCombiners) { this.placement = placement;
         this.operator = operator;
         tails = new OverState(plan, slicedInput);
         combined = new OverState(plan, slicedInput);
-        int taskCount = placement.taskCount();
-        initialChannel = new StateChannel(taskCount, messages -> replaceStates(combined, messages));
-        tailChannel = new StateChannel(taskCount, this::combineTails);
-        boundaryChannel = new StateChannel(
-                taskCount, messages -> loadedKeyIds.addAll(replaceStates(operator.getState(), messages)));
-        finalChannel = new StateChannel(taskCount, messages -> finalStates = messages);
-    }
-
-    /** Returns the channels from the first stage to the second, in the order in which they must be received. */
-    public List<StageChannel> listCombinerInputs() {
-        return List.of(initialChannel, tailChannel);
-    }
-
-    /** Returns the channels from the second stage to the third, which must be received before the operator's rows. */
-    public List<StageChannel> listCombinerOutputs() {
-        return List.of(boundaryChannel, finalChannel);
-    }
+        initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
+tailOutbox = toCombiners.addChannel(this::combineTails);
+boundaryOutbox = fromCombiners.addChannel(frames -> loadedKeyIds.addAll(replaceStates(operator.getState(), frames)));
+finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
+}
 
     /** Adds a batch of the sliced input, in the first stage. */
     public void addToTails(int rowCount) {
@@ -98,10 +87,10 @@ public final class SliceBoundaries {
     public void sendTails() {
         if (!initialStatesSent) {
             initialStatesSent = true;
-            sendStates(initialChannel, operator.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
+            routeStates(initialOutbox, operator.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
         }
         int[] keyIds = tailKeyIds.toIntArray();
-        sendStates(tailChannel, tails, keyIds, placement.combinerOffset());
+        routeStates(tailOutbox, tails, keyIds, placement.combinerOffset());
         tails.clearStates(keyIds);
         tails.compactDictionaries();
         tailKeyIds.clear();
@@ -115,18 +104,16 @@ public final class SliceBoundaries {
         finalStates = List.of();
     }
 
-    private void combineTails(List<ByteSlice> messages) {
+    private void combineTails(List<StageChannel.Frame> frames) {
         IntSet changedKeyIds = new IntLinkedOpenHashSet();
-        for (int task = 0; task < messages.size(); task++) {
-            if (messages.get(task).length() > 0) {
-                ByteReader source = new ByteReader(messages.get(task));
-                int[] keyIds = combined.readKeys(source);
-                boundaryChannel.sendStates(task, combined, keyIds);
-                combined.appendStates(source, keyIds);
-                changedKeyIds.addAll(IntArrayList.wrap(keyIds));
-            }
-        }
-        sendStates(finalChannel, combined, changedKeyIds.toIntArray(), 0);
+        for (StageChannel.Frame frame : frames) {
+ByteReader source = new ByteReader(frame.bytes());
+int[] keyIds = combined.readKeys(source);
+boundaryOutbox.sendFrame(frame.sender(), boundaries -> combined.writeStates(boundaries, keyIds));
+combined.appendStates(source, keyIds);
+changedKeyIds.addAll(IntArrayList.wrap(keyIds));
+}
+routeStates(finalOutbox, combined, changedKeyIds.toIntArray(), 0);
         combined.compactDictionaries();
     }
 
@@ -139,7 +126,7 @@ public final class SliceBoundaries {
     }
 
     /** Sends the state of each key to the task that is {@code taskOffset} after its owner. */
-    private void sendStates(StateChannel channel, OverState state, int[] keyIds, int taskOffset) {
+    private void routeStates(StageLink.Outbox outbox, OverState state, int[] keyIds, int taskOffset) {
         int[] keyGroups = placement
                 .keyGroups()
                 .computeKeyGroups(state.runs.keys.gatherKeys(keyIds, keyIds.length), keyIds.length);
@@ -150,20 +137,18 @@ public final class SliceBoundaries {
                     .add(keyIds[i]);
         }
         keyIdsByOwner.forEach((owner, ownedKeyIds) ->
-                channel.sendStates((owner + taskOffset) % placement.taskCount(), state, ownedKeyIds.toIntArray()));
+                outbox.sendFrame((owner + taskOffset) % placement.taskCount(), frame -> state.writeStates(frame, ownedKeyIds.toIntArray())));
     }
 
-    /** Overwrites the keys that {@code messages} have, and returns their IDs. */
-    private static IntArrayList replaceStates(OverState state, List<ByteSlice> messages) {
+    /** Overwrites the keys that {@code frames} have, and returns their IDs. */
+    private static IntArrayList replaceStates(OverState state, List<StageChannel.Frame> frames) {
         IntArrayList replacedKeyIds = new IntArrayList();
-        for (ByteSlice message : messages) {
-            if (message.length() > 0) {
-                ByteReader source = new ByteReader(message);
+        for (StageChannel.Frame frame : frames) {
+ByteReader source = new ByteReader(frame.bytes());
                 int[] keyIds = state.readKeys(source);
                 state.clearStates(keyIds);
                 state.appendStates(source, keyIds);
                 replacedKeyIds.addElements(replacedKeyIds.size(), keyIds);
-            }
         }
         return replacedKeyIds;
     }
