@@ -1,5 +1,10 @@
 package io.bullpen.exchange;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.data.Vector;
+
 import io.bullpen.runtime.StageLink;
 
 import io.bullpen.data.ByteSlice;
@@ -27,6 +32,7 @@ public final class ExchangeOperator implements Operator, StageChannel {
     private final InputBinder input;
     private final ExchangeSender sender;
     private final ExchangeReceiver receiver;
+private final @Nullable SliceRouter sliceRouter;
     private final Map<Expression, ExchangeReceiver.ReceivedColumn> columns = new HashMap<>();
 
     public ExchangeOperator(
@@ -39,9 +45,20 @@ public final class ExchangeOperator implements Operator, StageChannel {
         receiver = new ExchangeReceiver(downstream);
         if (plan.order() != null) {
             receiver.setSorter(new RowSorter(
-                    plan.order(), expression -> addColumn(expression).bindSortColumn()));
-        }
-    }
+                    plan.order(), expression -> addColumn(expression).bindSortColumn())); }
+sliceRouter = plan.slicing() == null ? null : new SliceRouter(plan.slicing(), this::bindStepRows);
+if (sliceRouter != null) { receiver.setSliceRouter(sliceRouter); }
+}
+
+public boolean hasSlices() { return sliceRouter != null; }
+
+/** Returns true if the current output batch consists of sliced rows. Otherwise it has none. */
+public boolean isBatchSliced() { return receiver.isBatchSliced(); }
+
+/** Returns the filter that selects the sliced keys of a later operator. The plan must have a slicing. */
+public StatefulOperator.KeyFilter createSlicedKeyFilter(List<Expression> operatorKeys) {
+return Objects.requireNonNull(sliceRouter).createKeyFilter(operatorKeys);
+}
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
@@ -50,7 +67,7 @@ public final class ExchangeOperator implements Operator, StageChannel {
 
     @Override
     public long getIdleEndNanos() {
-        return sender.hasSlices() ? Long.MIN_VALUE : Long.MAX_VALUE;
+        return hasSlices() ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 
     @Override
@@ -69,7 +86,7 @@ public final class ExchangeOperator implements Operator, StageChannel {
     }
 
     @Override
-    public void receiveFrames(List<Frame> frames) {
+    public void receiveFrames(List<StageChannel.Frame> frames) {
         receiver.receiveFrames(frames);
     }
 
@@ -81,7 +98,12 @@ public final class ExchangeOperator implements Operator, StageChannel {
                 .sum();
     }
 
-    private ExchangeReceiver.ReceivedColumn addColumn(Expression expression) {
+    private ColumnReader bindStepRows(Expression expression) {
+Vector rows = addColumn(expression).bindSortColumn();
+return () -> rows;
+}
+
+private ExchangeReceiver.ReceivedColumn addColumn(Expression expression) {
         return columns.computeIfAbsent(expression, _ -> {
             sender.addColumn(expression.type(), input.bind(expression));
             return receiver.addColumn(expression.type());

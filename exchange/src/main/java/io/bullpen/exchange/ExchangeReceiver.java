@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the frames of a step, and emits their rows in batches. */
+/** Decodes the frames of a step, and emits their rows in batches. A batch has either only sliced rows or none. */
 final class ExchangeReceiver {
     /** An operator passes over the state of a batch's keys many times, so that state should fit the L2 cache and the TLB. */
     private static final int MAX_MEAN_BATCH_KEYS = 2048;
@@ -26,9 +26,11 @@ final class ExchangeReceiver {
     private final List<ColumnDecoder> sortedDecoders = new ArrayList<>();
     private final List<int[]> batchRows = new ArrayList<>();
     private @Nullable RowSorter sorter;
+private @Nullable SliceRouter sliceRouter;
     private int[] arrivalOrder = {};
     private int[] scratch = {};
     private int batchIndex;
+private int slicedBatchCount;
     private long stepNumber;
 
     /**
@@ -79,7 +81,12 @@ final class ExchangeReceiver {
         this.sorter = sorter;
     }
 
-    ReceivedColumn addColumn(SqlType type) {
+    /** Sets a router whose input is the rows of a whole step, in arrival order. */
+void setSliceRouter(SliceRouter sliceRouter) { this.sliceRouter = sliceRouter; }
+
+boolean isBatchSliced() { return batchIndex < slicedBatchCount; }
+
+ReceivedColumn addColumn(SqlType type) {
         decoders.add(new ColumnDecoder(type));
         return new ReceivedColumn(decoders.getLast());
     }
@@ -90,15 +97,15 @@ int rowCount = readFrames(frames);
             return;
         }
         sortedDecoders.forEach(ColumnDecoder::decodeRows);
-        int[] order = sorter == null ? getArrivalOrder(rowCount) : sorter.sortRows(rowCount);
-        stepNumber++;
+        int[] order = sorter == null ? listArrivalOrder(rowCount) : sorter.sortRows(rowCount);
+        int keyCount = sorter == null ? 1 : sorter.getStepKeyCount();
+stepNumber++;
         batchRows.clear();
         scratch = IntArrays.grow(scratch, rowCount, 0);
-        int minBatchCount = sorter == null ? 1 : Math.ceilDiv(sorter.getStepKeyCount(), MAX_MEAN_BATCH_KEYS);
-        int batchRowCount = Math.min(Math.ceilDiv(rowCount, minBatchCount), Vector.BATCH_CAPACITY);
-        for (int start = 0; start < rowCount; start += batchRowCount) {
-            batchRows.add(Arrays.copyOfRange(order, start, Math.min(start + batchRowCount, rowCount)));
-        }
+        int slicedRowCount = sliceRouter == null ? 0 : sliceRouter.partitionRows(order, rowCount, scratch);
+addBatches(order, 0, slicedRowCount, slicedRowCount == rowCount ? keyCount : 1);
+slicedBatchCount = batchRows.size();
+addBatches(order, slicedRowCount, rowCount, keyCount);
         for (int index = 0; index < batchRows.size(); index++) {
             batchIndex = index;
             downstream.acceptBatch(batchRows.get(index).length);
@@ -107,7 +114,16 @@ int rowCount = readFrames(frames);
         decoders.forEach(ColumnDecoder::finishStep);
     }
 
-    private int readFrames(List<StageChannel.Frame> frames) {
+    /** Divides {@code [start, end)} of {@code order}, which has about {@code keyCount} keys, into batches. */
+private void addBatches(int[] order, int start, int end, int keyCount) {
+int minBatchCount = Math.ceilDiv(keyCount, MAX_MEAN_BATCH_KEYS);
+int batchRowCount = Math.min(Math.ceilDiv(end - start, minBatchCount), Vector.BATCH_CAPACITY);
+for (int first = start; first < end; first += batchRowCount) {
+batchRows.add(Arrays.copyOfRange(order, first, Math.min(first + batchRowCount, end)));
+}
+}
+
+private int readFrames(List<StageChannel.Frame> frames) {
         decoders.forEach(ColumnDecoder::startStep);
         int stepRowCount = 0;
         for (StageChannel.Frame frame : frames) {
@@ -121,10 +137,9 @@ stepRowCount += rowCount;
         return stepRowCount;
     }
 
-    private int[] getArrivalOrder(int rowCount) {
-        if (arrivalOrder.length < rowCount) {
-            arrivalOrder = IntStream.range(0, rowCount * 2).toArray();
-        }
+    private int[] listArrivalOrder(int rowCount) {
+arrivalOrder = IntArrays.grow(arrivalOrder, rowCount, 0);
+for (int row = 0; row < rowCount; row++) { arrivalOrder[row] = row; }
         return arrivalOrder;
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.exchange;
 
+import io.bullpen.plan.physical.PhysicalOperator;
+
 import java.util.Objects;
 import io.bullpen.runtime.StageLink;
 
@@ -44,6 +46,7 @@ private final List<Destination> pendingDestinations = new ArrayList<>();
 
 
     private final @Nullable SliceRouter sliceRouter;
+private final @Nullable ColumnReader timeColumn;
     private int bufferedRowCount;
     
 /** The buffered rows for one task. */
@@ -63,7 +66,8 @@ rows[rowCount++] = row;
     ExchangeSender(Routing routing, @Nullable Slicing slicing, InputBinder input, StageLink.Outbox outbox, int taskCount) {
 this.outbox = outbox;
         sliceRouter = slicing == null ? null : new SliceRouter(slicing, input);
-        router = new Router(routing);
+        timeColumn = slicing == null ? null : input.bind(PhysicalOperator.TIME);
+router = new Router(routing);
         routingKeys = new BoundColumns(routing.keys(), input);
         destinations = new Destination[taskCount];
     }
@@ -86,8 +90,7 @@ this.outbox = outbox;
             }
         }
         int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
-        if (sliceRouter != null) {
-            sliceRouter.assignSlices(keyGroups, rowCount);
+        if (sliceRouter != null && timeColumn != null) { sliceRouter.assignSlices(keyGroups, timeColumn.read().getWords(), rowCount);
         }
         assignRows(keyGroups, rowCount);
         for (int i = 0; i < readers.size(); i++) {
@@ -98,9 +101,7 @@ this.outbox = outbox;
         }
     }
 
-    boolean hasSlices() {
-        return sliceRouter != null;
-    }
+    
 
     void sendBufferedRows() {
 for (Destination destination : pendingDestinations) {

@@ -32,12 +32,12 @@ import org.jspecify.annotations.Nullable;
  * tasks:   |      0      |     1      |     2      |    3     |
  * </pre>
  */
-public final class SliceRouter implements RowSelector {
+final class SliceRouter  {
     private static final int UNSPLIT = -1;
 
     private final @Nullable ColumnReference column;
     private final @Nullable ColumnReader keyColumn;
-    private final ColumnReader timeColumn;
+    
     /** Keys are matched by hash. A collision splits one more key, in every task alike. */
     private final Long2IntOpenHashMap rangesByHash = new Long2IntOpenHashMap(16, 0.25f);
 
@@ -50,10 +50,10 @@ public final class SliceRouter implements RowSelector {
     private long startNanos;
     private long endNanos;
 
-    public SliceRouter(Slicing slicing, InputBinder input) {
+    SliceRouter(Slicing slicing, InputBinder input) {
         column = slicing.column();
         keyColumn = column == null ? null : input.bind(column);
-        timeColumn = input.bind(PhysicalOperator.TIME);
+        
         List<KeySplit.SplitKey> keys = slicing.keys();
         rangeStarts = new double[Math.max(1, keys.size())];
         rangeWidths = new double[rangeStarts.length];
@@ -96,7 +96,7 @@ public final class SliceRouter implements RowSelector {
     }
 
     /** Returns the filter that selects the sliced keys of an operator. */
-    public StatefulOperator.KeyFilter createKeyFilter(List<Expression> operatorKeys) {
+    StatefulOperator.KeyFilter createKeyFilter(List<Expression> operatorKeys) {
         return (keys, keyCount) -> {
             findRanges(column == null ? null : () -> keys[operatorKeys.indexOf(column)], keyCount);
             return IntStream.range(0, keyCount)
@@ -105,18 +105,19 @@ public final class SliceRouter implements RowSelector {
         };
     }
 
-    /** Selects the sliced rows. */
-    @Override
-    public Selection selectRows(int rowCount) {
-        findRanges(keyColumn, rowCount);
-        selectedRows = IntArrays.grow(selectedRows, rowCount, 0);
-        int count = 0;
-        for (int row = 0; row < rowCount; row++) {
-            selectedRows[count] = row;
-            count += ~rangesByRow[row] >>> 31;
-        }
-        return new Selection(selectedRows, count);
-    }
+    /** Stably moves the sliced rows to the start of {@code order}, and returns their number. Overwrites {@code scratch}. */
+int partitionRows(int[] order, int rowCount, int[] scratch) {
+findRanges(keyColumn, rowCount);
+int slicedCount = 0;
+for (int i = 0; i < rowCount; i++) {
+int row = order[i];
+order[slicedCount] = row;
+scratch[i - slicedCount] = row;
+slicedCount += ~rangesByRow[row] >>> 31;
+}
+System.arraycopy(scratch, 0, order, slicedCount, rowCount - slicedCount);
+return slicedCount;
+}
 
     void beginStep(Step step) {
         startNanos = step.start().timeNanos();
@@ -124,13 +125,12 @@ public final class SliceRouter implements RowSelector {
     }
 
     /** Overwrites the {@code keyGroups} of the sliced rows in the current batch. */
-    void assignSlices(int[] keyGroups, int rowCount) {
-        Selection sliced = selectRows(rowCount);
-        long[] times = timeColumn.read().getWords();
+    void assignSlices(int[] keyGroups, long[] times, int rowCount) {
+int slicedCount = selectSlicedRows(rowCount);
         // The first step starts at Long.MIN_VALUE, so differences are unsigned. Halving makes them fit a long.
         double scale = 1 / (((endNanos - startNanos) >>> 1) + 1.0);
-        for (int i = 0; i < sliced.count(); i++) {
-            int row = sliced.rows()[i];
+        for (int i = 0; i < slicedCount; i++) {
+            int row = selectedRows[i];
             int range = rangesByRow[row];
             double fraction = ((times[row] - startNanos) >>> 1) * scale;
             double keyGroup = rangeStarts[range] + fraction * rangeWidths[range];
@@ -138,7 +138,18 @@ public final class SliceRouter implements RowSelector {
         }
     }
 
-    private void findRanges(@Nullable ColumnReader values, int rowCount) {
+    private int selectSlicedRows(int rowCount) {
+findRanges(keyColumn, rowCount);
+selectedRows = IntArrays.grow(selectedRows, rowCount, 0);
+int count = 0;
+for (int row = 0; row < rowCount; row++) {
+selectedRows[count] = row;
+count += ~rangesByRow[row] >>> 31;
+}
+return count;
+}
+
+private void findRanges(@Nullable ColumnReader values, int rowCount) {
         rangesByRow = values == null
                 ? IntArrays.grow(rangesByRow, rowCount, 0)
                 : rangeMapper.mapRows(new Vector[] {values.read()}, rowCount);

@@ -1,7 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.exchange.ExchangeOperator;
+
 import io.bullpen.exchange.Router;
-import io.bullpen.exchange.SliceRouter;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Slicing;
@@ -17,58 +18,62 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 
 /**
- * Builds the two stages in which the OVER operators after a sliced exchange obtain their {@link SliceBoundaries}.
+ * Builds the two stages in which the OVER operators after a sliced exchange obtain their {@link SliceBoundaries}. All
+ * other consumers of the exchange run in the first stage, so that their own exchanges share the rounds of the boundaries.
  *
  * <pre>
- *            | first stage                                  | second stage | third stage
- * exchange --+--> queue ------------------------------------------------------> filters, joins --> OVER
- *            '--> sliced rows --> filters, joins --> tails ----> combiner ---------- boundaries ----^
+ *            | first stage                      | second stage | third stage
+ * exchange --+--> queue ------------------------------------------> filters, joins --> OVER
+ *            '--> filters, joins --+--> tails ----> combiner ---------- boundaries ----^
+ *                                  '--> panes ----> merges
  * </pre>
  */
 final class BoundaryStages {
-    private static final int STAGE_COUNT = 2;
+private static final int STAGE_COUNT = 2;
 
-    private final StageList stages;
-    private final int taskCount;
-    private final SliceRouter sliceRouter;
-    private final NodeOutput queuedRows;
-    private final Map<String, NodeOutput> slicedRowsByNodeId = new HashMap<>();
-    private int operatorCount;
+private final StageList stages;
+private final int taskCount;
+private final ExchangeOperator exchange;
+private final NodeOutput queuedRows;
+private final Map<String, NodeOutput> firstStageRowsByNodeId = new HashMap<>();
+private int operatorCount;
 
-    BoundaryStages(String exchangeId, Slicing slicing, NodeOutput received, StageList stages, int taskCount) {
-        this.stages = stages;
-        this.taskCount = taskCount;
-        ExpressionScope scope = received.getScope();
-        queuedRows = received.deriveCopy(STAGE_COUNT);
-        StepQueue queue = new StepQueue(scope, queuedRows.getScope());
-        stages.addOperator(received, queue, queuedRows);
-        stages.getStage(queuedRows.getStageIndex()).addFinishAction(queue::emitOldestStep);
+BoundaryStages(String exchangeId, ExchangeOperator exchange, NodeOutput received, StageList stages, int taskCount) {
+this.exchange = exchange;
+this.stages = stages;
+this.taskCount = taskCount;
+queuedRows = stages.addQueue(received, STAGE_COUNT);
+firstStageRowsByNodeId.put(exchangeId, received);
+}
 
-        sliceRouter = new SliceRouter(slicing, scope);
-        NodeOutput slicedRows = received.deriveCopy(0);
-        stages.addOperator(received, new FilterOperator(scope, sliceRouter, slicedRows.getScope()), slicedRows);
-        slicedRowsByNodeId.put(exchangeId, slicedRows);
-    }
-
-    /** Returns the output of the exchange in the third stage. */
+/** Returns the output of the exchange in the third stage. */
     NodeOutput getQueuedRows() {
         return queuedRows;
     }
 
-    /** Adds the first stage's copy of a filter or join, which {@code factory} creates from its input and consumer. */
-    void addStatelessCopy(PhysicalNode node, BiFunction<NodeOutput, BatchConsumer, Operator> factory) {
-        NodeOutput input = getSlicedInput(node);
+    /** Returns the rows that {@code node} would consume in the first stage. */
+NodeOutput getFirstStageInput(PhysicalNode node) {
+return Objects.requireNonNull(firstStageRowsByNodeId.get(node.inputId()));
+}
+
+/**
+ * Adds the first stage's copy of a filter or join, which {@code factory} creates from its input and consumer.
+ *
+ * @param needsAllRows false if only tails follow the copy
+ */
+void addStatelessCopy(PhysicalNode node, boolean needsAllRows, BiFunction<NodeOutput, BatchConsumer, Operator> factory) {
+NodeOutput input = needsAllRows ? getFirstStageInput(node) : selectSlicedInput(node);
         NodeOutput output = input.deriveOutput(node.operator());
         stages.addOperator(input, factory.apply(input, output.getScope()), output);
-        slicedRowsByNodeId.put(node.id(), output);
+        firstStageRowsByNodeId.put(node.id(), output);
     }
 
     /** Supplies the boundaries of {@code operator}, which has been added to the third stage. */
     void addBoundaries(PhysicalNode node, OverOperator operator, RowCounter computedRows) {
         PhysicalOperator.Over plan = (PhysicalOperator.Over) node.operator();
-        NodeOutput input = getSlicedInput(node);
+        NodeOutput input = selectSlicedInput(node);
         var placement = new SliceBoundaries.Placement(
-                sliceRouter.createKeyFilter(plan.keys()),
+                exchange.createSlicedKeyFilter(plan.keys()),
                 Router.createKeyGroupFunction(plan.placement(), plan.keys()),
                 taskCount,
                 operatorCount++);
@@ -80,7 +85,7 @@ SliceBoundaries boundaries = new SliceBoundaries(plan, operator, input.getScope(
         stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
     }
 
-    private NodeOutput getSlicedInput(PhysicalNode node) {
-        return Objects.requireNonNull(slicedRowsByNodeId.get(node.inputId()));
+    private NodeOutput selectSlicedInput(PhysicalNode node) {
+return stages.addBatchFilter(getFirstStageInput(node), exchange::isBatchSliced);
     }
 }

@@ -53,7 +53,10 @@ final class GraphBuilder {
     /** The nodes whose rows reach an OVER operator through filters and joins alone. */
     private final Set<String> overInputIds = new HashSet<>();
 
-    private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
+    /** The nodes whose rows have a consumer that is not on such a path. */
+private final Set<String> otherInputIds = new HashSet<>();
+
+private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
     private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
     private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
@@ -106,24 +109,33 @@ final class GraphBuilder {
         }
     }
 
-    private void collectOverInput(PhysicalNode node) {
-        boolean feedsOver = switch (node.operator()) {
+    private boolean feedsOver(PhysicalNode node) {
+return switch (node.operator()) {
             case PhysicalOperator.Over _ -> true;
             case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
                 overInputIds.contains(node.id());
             default -> false;
         };
-        if (feedsOver) {
+        }
+
+private void collectOverInput(PhysicalNode node) {
+if (feedsOver(node)) {
             overInputIds.add(node.inputId());
         }
+if (!feedsOver(node) || otherInputIds.contains(node.id())) { otherInputIds.add(node.inputId()); }
     }
 
     private List<ErrorOutput> getErrorOutputs(String nodeId) {
         return downstreamErrorsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
     }
 
-    private void addNode(PhysicalNode node) {
-        NodeOutput input = Objects.requireNonNull(outputsByNodeId.get(node.inputId()));
+    private NodeOutput getInput(PhysicalNode node) {
+BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
+return boundaryStages == null || feedsOver(node) ? Objects.requireNonNull(outputsByNodeId.get(node.inputId())) : boundaryStages.getFirstStageInput(node);
+}
+
+private void addNode(PhysicalNode node) {
+NodeOutput input = getInput(node);
         switch (node.operator()) {
             case PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
@@ -139,7 +151,7 @@ final class GraphBuilder {
             RowErrorListener listener = ResultSizeLimit.listStrings(result).isEmpty()
                     ? bindErrorListener(node, input, result.columns())
                     : ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()));
-            SharedPrefixes.View shared = outputSharing.findView(node, input, result);
+            SharedPrefixes.View shared = outputSharing.findView( input, result);
             input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared));
             return;
         }
@@ -150,9 +162,8 @@ final class GraphBuilder {
         outputSharing.addOperator(node, input, operator, output);
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path.appendOperator(operator));
-        if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
-            if (exchange.slicing() != null && overInputIds.contains(node.id())) {
-                var boundaryStages = new BoundaryStages(node.id(), exchange.slicing(), output, stages, taskCount);
+        if (operator instanceof ExchangeOperator exchange) { if (exchange.hasSlices() && overInputIds.contains(node.id())) {
+                var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, taskCount);
                 boundaryStagesByNodeId.put(node.id(), boundaryStages);
                 outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
             }
@@ -171,7 +182,7 @@ final class GraphBuilder {
         } else if (overInputIds.contains(node.id())) {
             // No query is downstream of the copy's ID, so only the original reports errors.
             PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputId(), node.operator());
-            boundaryStages.addStatelessCopy(node, (input, downstream) -> createOperator(copy, input, downstream));
+            boundaryStages.addStatelessCopy(node, otherInputIds.contains(node.id()), (input, downstream) -> createOperator(copy, input, downstream));
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
         }
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the outputs of a graph under construction that can use the same encoder, router or {@link SharedPrefixes}. */
 final class OutputSharing {
-    private final Map<String, Origin> originsByNodeId = new HashMap<>();
+    private final Map<NodeOutput, Origin> origins = new HashMap<>();
     private final Map<Layout, SharedPrefixes> prefixesByLayout = new HashMap<>();
 
     /** Queries run one after another, so they share these objects, which then stay in the cache. */
@@ -68,25 +68,25 @@ final class OutputSharing {
 
     /** Takes note of a node, before any of its consumers. */
     void addOperator(PhysicalNode node, NodeOutput input, Operator operator, NodeOutput output) {
-        Origin origin = getInputOrigin(node, input);
+        Origin origin = getOrigin(input);
         if (operator instanceof FilterOperator filter) {
-            originsByNodeId.put(node.id(), origin.selectRows(filter::getSelectedRows, output.getScope()));
+            origins.put(output, origin.selectRows(filter::getSelectedRows, output.getScope()));
         } else if (operator instanceof LookupJoinOperator join
                 && node.operator() instanceof PhysicalOperator.LookupJoin plan) {
             Origin matched = origin.selectRows(join::getSelectedRows, output.getScope());
-            originsByNodeId.put(node.id(), matched.addColumns(plan.columnNames().stream()));
+            origins.put(output, matched.addColumns(plan.columnNames().stream()));
         } else if (operator instanceof OverOperator over
                 && over.preservesBatches()
                 && node.operator() instanceof PhysicalOperator.Over plan) {
             Stream<String> names = plan.calls().stream()
                     .map(started -> started.call().aggregate().name());
-            originsByNodeId.put(node.id(), origin.addColumns(names));
+            origins.put(output, origin.addColumns(names));
         }
     }
 
     /** Returns null if the key or the first column of {@code plan} is computed after the origin of its rows. */
-    SharedPrefixes.@Nullable View findView(PhysicalNode node, NodeOutput input, PhysicalOperator.Output plan) {
-        Origin origin = getInputOrigin(node, input);
+    SharedPrefixes.@Nullable View findView( NodeOutput input, PhysicalOperator.Output plan) {
+        Origin origin = getOrigin(input);
         int columnCount =
                 (int) plan.columns().stream().takeWhile(origin::providesColumn).count();
         if (columnCount == 0 || !plan.keys().stream().allMatch(origin::providesColumn)) {
@@ -117,8 +117,8 @@ final class OutputSharing {
         return routers.computeIfAbsent(routing, Router::new);
     }
 
-    private Origin getInputOrigin(PhysicalNode node, NodeOutput input) {
-        return originsByNodeId.getOrDefault(node.inputId(), new Origin(input.getScope(), null, List.of()));
+    private Origin getOrigin( NodeOutput input) {
+        return origins.getOrDefault(input, new Origin(input.getScope(), null, List.of()));
     }
 
     private static Supplier<int[]> composeSelections(

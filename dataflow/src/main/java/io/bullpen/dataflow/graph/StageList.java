@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.function.BooleanSupplier;
+
 import io.bullpen.runtime.StageLink;
 
 import io.bullpen.plan.expression.ColumnReference;
@@ -42,4 +44,23 @@ final class StageList {
                 ? filter.bindSelected(expression)
                 : operator.bindOutput((ColumnReference) expression));
     }
+
+/** Returns the rows of {@code input} in the stage that is {@code stageOffset} later. */
+NodeOutput addQueue(NodeOutput input, int stageOffset) {
+NodeOutput output = input.deriveCopy(stageOffset);
+StepQueue queue = new StepQueue(input.getScope(), output.getScope());
+addOperator(input, queue, output);
+getStage(output.getStageIndex()).addFinishAction(queue::emitOldestStep);
+return output;
+}
+
+/** Returns the batches of {@code input} during which {@code condition} is true, without copying them. */
+NodeOutput addBatchFilter(NodeOutput input, BooleanSupplier condition) {
+NodeOutput output = input.deriveCopy(0);
+input.getScope().addConsumer(rowCount -> {
+if (condition.getAsBoolean()) { output.getScope().acceptBatch(rowCount); }
+});
+output.setSource(input.getScope());
+return output;
+}
 }
