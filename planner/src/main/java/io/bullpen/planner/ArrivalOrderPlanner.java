@@ -32,7 +32,7 @@ final class ArrivalOrderPlanner {
         for (PhysicalNode node : nodes) {
             if (node.operator() instanceof PaneAggregate pane
                     && dependsOnOrder(pane.calls())
-                    && planner.receivesEventOrder(node, new GroupKeys(pane.keys()).listExpressions())
+                    && planner.receivesEventOrder(node, pane)
                     && planner.mergesInOrder(node, true)) {
                 planner.replaceOperator(node, pane.withOrderedInput());
                 planner.markMerges(node);
@@ -41,15 +41,15 @@ final class ArrivalOrderPlanner {
         return List.copyOf(planner.nodesById.values());
     }
 
-    private boolean receivesEventOrder(PhysicalNode node, List<Expression> keys) {
+    private boolean receivesEventOrder(PhysicalNode node, PaneAggregate pane) {
         PhysicalNode input = Objects.requireNonNull(nodesById.get(node.inputId()));
         return switch (input.operator()) {
             case PhysicalOperator.Exchange exchange ->
-                exchange.slicing() == null
+                (exchange.slicing() == null || pane.owner() != null)
                         && exchange.order() != null
-                        && keys.containsAll(exchange.order().keys());
+                        && new GroupKeys(pane.keys()).listExpressions().containsAll(exchange.order().keys());
             case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
-                receivesEventOrder(input, keys);
+                receivesEventOrder(input, pane);
             default -> false;
         };
     }

@@ -1,5 +1,7 @@
 package io.bullpen.planner;
 
+import java.util.function.Predicate;
+
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -42,8 +44,9 @@ final class SlicePlanner {
      *
      * @param owner the routing that they would have without slices
      * @param acceptsOver false after an OVER operator, whose results are not known when boundaries are exchanged
+     * @param hasBoundaries true if an OVER operator computes slices of the same exchange
      */
-    private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acceptsOver) {}
+private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acceptsOver, boolean hasBoundaries) {}
 
     private SlicePlanner(StreamTable table, List<KeySplit> splits) {
         this.table = table;
@@ -103,7 +106,7 @@ final class SlicePlanner {
                 node.id(),
                 new PhysicalNode(
                         node.id(), node.inputId(), new Exchange(exchange.routing(), exchange.order(), slicing)));
-        addSlicedConsumers(node, new SlicedRows(slicing, owner, true));
+        addSlicedConsumers(node, new SlicedRows(slicing, owner, true, reachesOperator(node, SlicePlanner::isSplittableOver)));
     }
 
     /** A compound key is frequent only if each of its columns is split. Any one suffices, so it takes the cheapest. */
@@ -132,13 +135,20 @@ final class SlicePlanner {
     }
 
     private boolean benefitsFromSplit(PhysicalNode node) {
-        return getConsumers(node.id()).stream().anyMatch(consumer -> switch (consumer.operator()) {
-            case PhysicalOperator.PaneAggregate _ -> true;
-            case PhysicalOperator.Over over -> canSplitKeys(over.calls());
-            case Exchange _ -> false;
-            default -> benefitsFromSplit(consumer);
-        });
-    }
+return reachesOperator(node, operator -> operator instanceof PhysicalOperator.PaneAggregate || isSplittableOver(operator));
+}
+
+/** Searches the descendants of {@code node}, down to the first exchange or stateful operator of each path. */
+private boolean reachesOperator(PhysicalNode node, Predicate<PhysicalOperator> condition) {
+return getConsumers(node.id()).stream().anyMatch(consumer -> condition.test(consumer.operator()) || switch (consumer.operator()) {
+case Exchange _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> false;
+default -> reachesOperator(consumer, condition);
+});
+}
+
+private static boolean isSplittableOver(PhysicalOperator operator) {
+return operator instanceof PhysicalOperator.Over over && canSplitKeys(over.calls());
+}
 
     static boolean canSplitKeys(List<PhysicalOperator.StartedCall> calls) {
         return findObstacle(calls).isEmpty()
@@ -153,7 +163,7 @@ final class SlicePlanner {
             switch (node.operator()) {
                 case PhysicalOperator.Over over -> {
                     if (rows.acceptsOver() && (rows.slicing().column() == null || canSplitKeys(over.calls()))) {
-                        addSliced(node, new SlicedRows(rows.slicing(), over.placement(), false));
+                        addSliced(node, new SlicedRows(rows.slicing(), over.placement(), false, true));
                     } else {
                         addAfterExchange(
                                 node,
@@ -161,7 +171,11 @@ final class SlicePlanner {
                                         over.placement(), new PhysicalOperator.MergeOrder(over.keys(), List.of())));
                     }
                 }
-                case PhysicalOperator.WindowMerge merge ->
+                case PhysicalOperator.PaneAggregate pane when shouldReturnSplitKeys(node, rows) -> {
+Routing owner = new GroupKeys(pane.keys()).translateRouting(Objects.requireNonNull(rows.owner()));
+addUnchanged(new PhysicalNode(node.id(), input.id(), pane.withOwner(owner)));
+}
+case PhysicalOperator.WindowMerge merge ->
                     addAfterExchange(node, new Exchange(merge.placement(), null));
                 case Exchange exchange ->
                     addUnchanged(
@@ -174,7 +188,17 @@ final class SlicePlanner {
         }
     }
 
-    private void addSliced(PhysicalNode node, SlicedRows output) {
+    /**
+ * A pane that returns its split keys spares its merges an exchange of all keys. That delays any other exchange of its
+ * output by a stage, which is acceptable only where boundaries need that stage too.
+ */
+private boolean shouldReturnSplitKeys(PhysicalNode pane, SlicedRows rows) {
+return rows.acceptsOver() && rows.slicing().column() != null
+&& reachesOperator(pane, PhysicalOperator.WindowMerge.class::isInstance)
+&& (rows.hasBoundaries() || !reachesOperator(pane, Exchange.class::isInstance));
+}
+
+private void addSliced(PhysicalNode node, SlicedRows output) {
         resultsById.put(node.id(), node);
         addSlicedConsumers(node, output);
     }

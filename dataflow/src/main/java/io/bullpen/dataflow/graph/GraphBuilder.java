@@ -155,7 +155,11 @@ NodeOutput input = getInput(node);
             input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared));
             return;
         }
-        NodeOutput output = input.deriveOutput(node.operator());
+        if (node.operator() instanceof PhysicalOperator.PaneAggregate pane && pane.owner() != null) {
+addSplitPane(node, pane, input, path);
+return;
+}
+NodeOutput output = input.deriveOutput(node.operator());
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         profiler.addNode(node, output, operator::getRetainedBytes);
@@ -172,7 +176,15 @@ NodeOutput input = getInput(node);
         }
     }
 
-    private void extendBoundaryStages(PhysicalNode node, Operator operator) {
+    private void addSplitPane(PhysicalNode node, PhysicalOperator.PaneAggregate pane, NodeOutput input, QueryPath path) {
+var builder = new SplitPaneBuilder(stages, (part, rows, downstream) -> createOperator(new PhysicalNode(node.id(), node.inputId(), part), rows, downstream));
+NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
+profiler.addNode(node, output, builder::getRetainedBytes);
+outputsByNodeId.put(node.id(), output);
+pathsByNodeId.put(node.id(), path);
+}
+
+private void extendBoundaryStages(PhysicalNode node, Operator operator) {
         BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
         if (boundaryStages == null) {
             return;

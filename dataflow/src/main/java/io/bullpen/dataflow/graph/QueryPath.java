@@ -1,14 +1,17 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.exchange.ExchangeOperator;
+import org.jspecify.annotations.Nullable;
+
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.stateless.LookupJoinOperator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The operators between the scan and a plan node that have state or drop rows. */
-record QueryPath(List<StatefulOperator> statefulOperators, List<LookupJoinOperator> joins) {
-    static final QueryPath EMPTY = new QueryPath(List.of(), List.of());
+/** The operators between the scan and a plan node that have state or drop rows, and the last exchange. */
+record QueryPath(List<StatefulOperator> statefulOperators, List<LookupJoinOperator> joins, @Nullable ExchangeOperator lastExchange) {
+    static final QueryPath EMPTY = new QueryPath(List.of(), List.of(), null);
 
     QueryPath appendOperator(Operator operator) {
         return switch (operator) {
@@ -16,11 +19,11 @@ record QueryPath(List<StatefulOperator> statefulOperators, List<LookupJoinOperat
                 new QueryPath(
                         Stream.concat(statefulOperators.stream(), Stream.of(stateful))
                                 .toList(),
-                        joins);
-            case LookupJoinOperator join ->
+                        joins, lastExchange); case LookupJoinOperator join ->
                 new QueryPath(
                         statefulOperators,
-                        Stream.concat(joins.stream(), Stream.of(join)).toList());
+                        Stream.concat(joins.stream(), Stream.of(join)).toList(), lastExchange);
+case ExchangeOperator exchange -> new QueryPath(statefulOperators, joins, exchange);
             default -> this;
         };
     }

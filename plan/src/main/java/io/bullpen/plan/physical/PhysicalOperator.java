@@ -46,7 +46,7 @@ public sealed interface PhysicalOperator {
      * @param routing null if every row stays in its task
      * @param order null if no order is required
      * @param slicing the source rows that are routed by time instead of by {@code routing}, if any. An {@link Over} in
-     *     the next stage exchanges the boundaries of their slices, which takes two more stages.
+     *     the next stage exchanges the boundaries of their slices, which delays it by two stages.
      */
     record Exchange(
             @Nullable Routing routing,
@@ -79,17 +79,20 @@ public sealed interface PhysicalOperator {
      *
      * @param combining true if the input rows are themselves partial aggregates with the calls' names
      * @param ordered true if each key's input is in event order, and partial aggregates omit the positions of values
+     * @param owner if not null, the input has split keys, and this routing of the output finds their owners. The
+     *     operator then ends a stage, after which each group has one partial aggregate, in the task of its owner.
      */
     record PaneAggregate(
-            long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining, boolean ordered)
+            long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining, boolean ordered, @Nullable Routing owner)
             implements PhysicalOperator {
         public PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining) {
-            this(paneNanos, keys, calls, combining, false);
+            this(paneNanos, keys, calls, combining, false, null);
         }
 
         public PaneAggregate withOrderedInput() {
-            return new PaneAggregate(paneNanos, keys, calls, combining, true);
-        }
+            return new PaneAggregate(paneNanos, keys, calls, combining, true, owner); }
+
+public PaneAggregate withOwner(Routing newOwner) { return new PaneAggregate(paneNanos, keys, calls, combining, ordered, newOwner); }
     }
 
     /**

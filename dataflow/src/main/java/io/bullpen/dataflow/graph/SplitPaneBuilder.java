@@ -1,0 +1,64 @@
+package io.bullpen.dataflow.graph;
+
+import java.util.ArrayList;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.exchange.ExchangeOperator;
+import java.util.List;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.runtime.Operator;
+import io.bullpen.plan.physical.PhysicalOperator;
+
+/**
+ * Builds a pane aggregate that has an owner routing. Only the partial aggregates of split keys carry positions and pass
+ * an exchange, and the consumers see what they would see without a split, one stage later.
+ *
+ * <pre>
+ *        | first stage                                 | second stage
+ * rows --+--> unsplit batches --> pane --> queue ------------------------------+--> partial aggregates
+ *        '--> sliced batches ---> pane --> exchange to owner --> combining pane --'
+ * </pre>
+ */
+final class SplitPaneBuilder {
+    private final StageList stages;
+    private final OperatorFactory factory;
+    private final List<Operator> operators = new ArrayList<>();
+
+    /** Creates the operator that runs {@code plan}. */
+    @FunctionalInterface
+    interface OperatorFactory {
+        Operator createOperator(PhysicalOperator plan, NodeOutput input, BatchConsumer downstream);
+    }
+
+    SplitPaneBuilder(StageList stages, OperatorFactory factory) {
+        this.stages = stages;
+        this.factory = factory;
+    }
+
+    /** Returns the output of {@code pane}. Each batch of {@code input} is part of a batch of {@code slicedExchange}. */
+    NodeOutput addPane(PhysicalOperator.PaneAggregate pane, NodeOutput input, ExchangeOperator slicedExchange) {
+        NodeOutput unsplitRows = stages.addBatchFilter(input, () -> !slicedExchange.isBatchSliced());
+        NodeOutput unsplitPartials = stages.addQueue(addOperators(unsplitRows, pane), 1);
+        List<NamedExpression> outputKeys = pane.keys().stream().map(key -> new NamedExpression(key.name(), key.toReference())).toList();
+        NodeOutput splitPartials = addOperators(
+                stages.addBatchFilter(input, slicedExchange::isBatchSliced),
+                new PhysicalOperator.PaneAggregate(pane.paneNanos(), pane.keys(), pane.calls(), /* combining= */ false),
+                new PhysicalOperator.Exchange(pane.owner(), null),
+                new PhysicalOperator.PaneAggregate(pane.paneNanos(), outputKeys, pane.calls(), /* combining= */ true));
+        return Union.uniteOutputs(List.of(unsplitPartials, splitPartials));
+    }
+
+    long getRetainedBytes() {
+        return operators.stream().mapToLong(Operator::getRetainedBytes).sum();
+    }
+
+    private NodeOutput addOperators(NodeOutput input, PhysicalOperator... plans) {
+        NodeOutput rows = input;
+        for (PhysicalOperator plan : plans) {
+            NodeOutput output = rows.deriveOutput(plan);
+            operators.add(factory.createOperator(plan, rows, output.getScope()));
+            stages.addOperator(rows, operators.getLast(), output);
+            rows = output;
+        }
+        return rows;
+    }
+}
