@@ -82,7 +82,8 @@ SliceBoundaries boundaries = new SliceBoundaries(plan, operator, input.getScope(
         input.getScope().addConsumer(boundaries::addToTails);
         input.getScope().addConsumer(computedRows);
         stages.getStage(first).addFinishAction(boundaries::sendTails);
-        stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
+        stages.getStage(first + 1).addCutAction(boundaries::sendFinalStates);
+stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
     }
 
     private NodeOutput selectSlicedInput(PhysicalNode node) {

@@ -38,7 +38,18 @@ final class Stage {
         });
     }
 
-    void addStatefulNode(StatefulNode node) {
+    /** Is {@link #addFinishAction} for the steps that are cuts. */
+void addCutAction(Runnable action) {
+addListener(new StepListener() {
+@Override
+public void finishStep(Step step) { if (step.cut()) { action.run(); } }
+
+@Override
+public long getIdleEndNanos() { return Long.MAX_VALUE; }
+});
+}
+
+void addStatefulNode(StatefulNode node) {
         statefulNodes.add(node);
     }
 

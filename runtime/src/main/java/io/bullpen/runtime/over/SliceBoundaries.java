@@ -24,12 +24,12 @@ import java.util.TreeMap;
  * <ol>
  *   <li>A task reduces its slice to a <em>tail</em>, the state that its rows alone would leave.
  *   <li>The key's <em>combiner</em> takes the tails in task order. It answers each with the <em>boundary</em>, the state
- *       before that slice, and appends the tail. It sends the final state to the key's owner.
+ *       before that slice, and appends the tail. At a cut, it sends the final state to the key's owner.
  *   <li>A task loads the boundary into its {@link OverOperator}, computes the slice, and clears the key. The owner
- *       then loads the final state.
+ *       then loads any final state.
  * </ol>
  *
- * <p>So between steps each operator holds exactly the keys that it owns, and checkpoints and plan changes are unaware
+ * <p>So at a cut each operator holds exactly the keys that it owns, and checkpoints and plan changes are unaware
  * of slices. The combiner's copy starts from the state that the owner sends in the first step of a plan.
  */
 public final class SliceBoundaries {
@@ -44,7 +44,11 @@ private final StageLink.Outbox boundaryOutbox;
 private final StageLink.Outbox finalOutbox;
 
     private final IntSet tailKeyIds = new IntLinkedOpenHashSet();
-    private final IntArrayList loadedKeyIds = new IntArrayList();
+    
+/** The keys of {@code combined} that have had rows since the last cut. */
+private final IntSet changedKeyIds = new IntLinkedOpenHashSet();
+
+private final IntArrayList loadedKeyIds = new IntArrayList();
     private List<StageChannel.Frame> finalStates = List.of();
     private boolean initialStatesSent;
 
@@ -89,14 +93,21 @@ finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
             initialStatesSent = true;
             routeStates(initialOutbox, operator.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
         }
-        int[] keyIds = tailKeyIds.toIntArray();
+        if (tailKeyIds.isEmpty()) { return; }
+int[] keyIds = tailKeyIds.toIntArray();
         routeStates(tailOutbox, tails, keyIds, placement.combinerOffset());
         tails.clearStates(keyIds);
         tails.compactDictionaries();
         tailKeyIds.clear();
     }
 
-    /** Ends the third stage, after the operator has finished the step. */
+    /** Ends the second stage of a step that is a cut. */
+public void sendFinalStates() {
+routeStates(finalOutbox, combined, changedKeyIds.toIntArray(), 0);
+changedKeyIds.clear();
+}
+
+/** Ends the third stage, after the operator has finished the step. */
     public void restoreOwnership() {
         operator.getState().clearStates(loadedKeyIds.toIntArray());
         loadedKeyIds.clear();
@@ -105,7 +116,7 @@ finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
     }
 
     private void combineTails(List<StageChannel.Frame> frames) {
-        IntSet changedKeyIds = new IntLinkedOpenHashSet();
+        
         for (StageChannel.Frame frame : frames) {
 ByteReader source = new ByteReader(frame.bytes());
 int[] keyIds = combined.readKeys(source);
@@ -113,7 +124,7 @@ boundaryOutbox.sendFrame(frame.sender(), boundaries -> combined.writeStates(boun
 combined.appendStates(source, keyIds);
 changedKeyIds.addAll(IntArrayList.wrap(keyIds));
 }
-routeStates(finalOutbox, combined, changedKeyIds.toIntArray(), 0);
+
         combined.compactDictionaries();
     }
 
