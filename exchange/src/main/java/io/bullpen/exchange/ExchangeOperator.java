@@ -1,15 +1,7 @@
 package io.bullpen.exchange;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.bullpen.runtime.StatefulOperator;
-import io.bullpen.data.Vector;
-
-import io.bullpen.runtime.StageLink;
-
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -19,10 +11,14 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StageLink;
+import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Both halves of an exchange in one task. The sending half may be several steps ahead of the receiving half. Every task
@@ -32,11 +28,16 @@ public final class ExchangeOperator implements Operator, StageChannel {
     private final InputBinder input;
     private final ExchangeSender sender;
     private final ExchangeReceiver receiver;
-private final @Nullable SliceRouter sliceRouter;
+    private final @Nullable SliceRouter sliceRouter;
     private final Map<Expression, ExchangeReceiver.ReceivedColumn> columns = new HashMap<>();
 
     public ExchangeOperator(
-            PhysicalOperator.Exchange plan, InputBinder input, BatchConsumer downstream, StageLink link, int taskIndex, int taskCount) {
+            PhysicalOperator.Exchange plan,
+            InputBinder input,
+            BatchConsumer downstream,
+            StageLink link,
+            int taskIndex,
+            int taskCount) {
         this.input = input;
         Routing routing = plan.routing() == null || taskCount == 1
                 ? new Routing.ToSingle(KeyGroups.getFirst(taskIndex, taskCount))
@@ -45,20 +46,27 @@ private final @Nullable SliceRouter sliceRouter;
         receiver = new ExchangeReceiver(downstream);
         if (plan.order() != null) {
             receiver.setSorter(new RowSorter(
-                    plan.order(), expression -> addColumn(expression).bindSortColumn())); }
-sliceRouter = plan.slicing() == null ? null : new SliceRouter(plan.slicing(), this::bindStepRows);
-if (sliceRouter != null) { receiver.setSliceRouter(sliceRouter); }
-}
+                    plan.order(), expression -> addColumn(expression).bindSortColumn()));
+        }
+        sliceRouter = plan.slicing() == null ? null : new SliceRouter(plan.slicing(), this::bindStepRows);
+        if (sliceRouter != null) {
+            receiver.setSliceRouter(sliceRouter);
+        }
+    }
 
-public boolean hasSlices() { return sliceRouter != null; }
+    public boolean hasSlices() {
+        return sliceRouter != null;
+    }
 
-/** Returns true if the current output batch consists of sliced rows. Otherwise it has none. */
-public boolean isBatchSliced() { return receiver.isBatchSliced(); }
+    /** Returns true if the current output batch consists of sliced rows. Otherwise it has none. */
+    public boolean isBatchSliced() {
+        return receiver.isBatchSliced();
+    }
 
-/** Returns the filter that selects the sliced keys of a later operator. The plan must have a slicing. */
-public StatefulOperator.KeyFilter createSlicedKeyFilter(List<Expression> operatorKeys) {
-return Objects.requireNonNull(sliceRouter).createKeyFilter(operatorKeys);
-}
+    /** Returns the filter that selects the sliced keys of a later operator. The plan must have a slicing. */
+    public StatefulOperator.KeyFilter createSlicedKeyFilter(List<Expression> operatorKeys) {
+        return Objects.requireNonNull(sliceRouter).createKeyFilter(operatorKeys);
+    }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
@@ -99,11 +107,11 @@ return Objects.requireNonNull(sliceRouter).createKeyFilter(operatorKeys);
     }
 
     private ColumnReader bindStepRows(Expression expression) {
-Vector rows = addColumn(expression).bindSortColumn();
-return () -> rows;
-}
+        Vector rows = addColumn(expression).bindSortColumn();
+        return () -> rows;
+    }
 
-private ExchangeReceiver.ReceivedColumn addColumn(Expression expression) {
+    private ExchangeReceiver.ReceivedColumn addColumn(Expression expression) {
         return columns.computeIfAbsent(expression, _ -> {
             sender.addColumn(expression.type(), input.bind(expression));
             return receiver.addColumn(expression.type());

@@ -8,13 +8,11 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.physical.KeySplit;
-import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
-import io.bullpen.runtime.expression.RowSelector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
@@ -32,12 +30,12 @@ import org.jspecify.annotations.Nullable;
  * tasks:   |      0      |     1      |     2      |    3     |
  * </pre>
  */
-final class SliceRouter  {
+final class SliceRouter {
     private static final int UNSPLIT = -1;
 
     private final @Nullable ColumnReference column;
     private final @Nullable ColumnReader keyColumn;
-    
+
     /** Keys are matched by hash. A collision splits one more key, in every task alike. */
     private final Long2IntOpenHashMap rangesByHash = new Long2IntOpenHashMap(16, 0.25f);
 
@@ -53,7 +51,7 @@ final class SliceRouter  {
     SliceRouter(Slicing slicing, InputBinder input) {
         column = slicing.column();
         keyColumn = column == null ? null : input.bind(column);
-        
+
         List<KeySplit.SplitKey> keys = slicing.keys();
         rangeStarts = new double[Math.max(1, keys.size())];
         rangeWidths = new double[rangeStarts.length];
@@ -106,18 +104,18 @@ final class SliceRouter  {
     }
 
     /** Stably moves the sliced rows to the start of {@code order}, and returns their number. Overwrites {@code scratch}. */
-int partitionRows(int[] order, int rowCount, int[] scratch) {
-findRanges(keyColumn, rowCount);
-int slicedCount = 0;
-for (int i = 0; i < rowCount; i++) {
-int row = order[i];
-order[slicedCount] = row;
-scratch[i - slicedCount] = row;
-slicedCount += ~rangesByRow[row] >>> 31;
-}
-System.arraycopy(scratch, 0, order, slicedCount, rowCount - slicedCount);
-return slicedCount;
-}
+    int partitionRows(int[] order, int rowCount, int[] scratch) {
+        findRanges(keyColumn, rowCount);
+        int slicedCount = 0;
+        for (int i = 0; i < rowCount; i++) {
+            int row = order[i];
+            order[slicedCount] = row;
+            scratch[i - slicedCount] = row;
+            slicedCount += ~rangesByRow[row] >>> 31;
+        }
+        System.arraycopy(scratch, 0, order, slicedCount, rowCount - slicedCount);
+        return slicedCount;
+    }
 
     void beginStep(Step step) {
         startNanos = step.start().timeNanos();
@@ -126,7 +124,7 @@ return slicedCount;
 
     /** Overwrites the {@code keyGroups} of the sliced rows in the current batch. */
     void assignSlices(int[] keyGroups, long[] times, int rowCount) {
-int slicedCount = selectSlicedRows(rowCount);
+        int slicedCount = selectSlicedRows(rowCount);
         // The first step starts at Long.MIN_VALUE, so differences are unsigned. Halving makes them fit a long.
         double scale = 1 / (((endNanos - startNanos) >>> 1) + 1.0);
         for (int i = 0; i < slicedCount; i++) {
@@ -139,17 +137,17 @@ int slicedCount = selectSlicedRows(rowCount);
     }
 
     private int selectSlicedRows(int rowCount) {
-findRanges(keyColumn, rowCount);
-selectedRows = IntArrays.grow(selectedRows, rowCount, 0);
-int count = 0;
-for (int row = 0; row < rowCount; row++) {
-selectedRows[count] = row;
-count += ~rangesByRow[row] >>> 31;
-}
-return count;
-}
+        findRanges(keyColumn, rowCount);
+        selectedRows = IntArrays.grow(selectedRows, rowCount, 0);
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            selectedRows[count] = row;
+            count += ~rangesByRow[row] >>> 31;
+        }
+        return count;
+    }
 
-private void findRanges(@Nullable ColumnReader values, int rowCount) {
+    private void findRanges(@Nullable ColumnReader values, int rowCount) {
         rangesByRow = values == null
                 ? IntArrays.grow(rangesByRow, rowCount, 0)
                 : rangeMapper.mapRows(new Vector[] {values.read()}, rowCount);

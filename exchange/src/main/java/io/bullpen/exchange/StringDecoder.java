@@ -3,9 +3,9 @@ package io.bullpen.exchange;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.StringDictionary;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Translates the channel codes of every {@link StringEncoder} of a column into one dictionary. */
 final class StringDecoder {
@@ -24,8 +24,6 @@ final class StringDecoder {
         int codeCount;
         long knownBytes;
     }
-
-    
 
     /** Returns the dictionary for a step. It is a new one if most of the previous one can no longer be referenced. */
     StringDictionary startStep() {

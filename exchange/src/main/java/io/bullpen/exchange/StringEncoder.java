@@ -1,17 +1,15 @@
 package io.bullpen.exchange;
 
-import java.util.Arrays;
-
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Prefetcher;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
  * Replaces the strings of a column by <em>channel codes</em>, which number the strings that one task has received.
@@ -30,7 +28,7 @@ final class StringEncoder {
     private static final int MAX_KNOWN_BYTES = 64 << 20;
 
     private final Int2ObjectMap<Channel> channelsByReceiver = new Int2ObjectOpenHashMap<>();
-private final int maxChannelBytes;
+    private final int maxChannelBytes;
     private final IntArrayList newCodes = new IntArrayList();
 
     private StringDictionary dictionary = new StringDictionary();

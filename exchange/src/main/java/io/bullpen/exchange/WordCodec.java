@@ -14,7 +14,6 @@ import io.bullpen.data.ByteWriter;
  * <p>Both directions access 8 bytes at a time whatever the width, so decoding relies on the padding after a frame.
  */
 final class WordCodec {
-    
 
     private WordCodec() {}
 
@@ -35,8 +34,6 @@ final class WordCodec {
         }
         target.setLength(start + count * width);
     }
-
-    
 
     /** Returns a view of the next {@code count} words of {@code source}. */
     static EncodedWords readWords(ByteReader source, int count) {

@@ -1,10 +1,5 @@
 package io.bullpen.exchange;
 
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import io.bullpen.runtime.StageChannel;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -14,8 +9,12 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.StageChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Connects the operators of one exchange in several tasks. Rows are lists of boxed values. */
@@ -30,11 +29,16 @@ final class ExchangeHarness {
         final List<ColumnReader> output = new ArrayList<>();
         final List<List<Object>> received = new ArrayList<>();
         final List<StageChannel.Frame> inbox = new ArrayList<>();
-final ExchangeOperator operator;
+        final ExchangeOperator operator;
 
         Task(PhysicalOperator.Exchange plan, int index, int count) {
             operator = new ExchangeOperator(
-                    plan, column -> () -> input.get(columns.indexOf(column)), this::receiveBatch, _ -> (receiver, writer) -> addFrame(index, receiver, writer), index, count);
+                    plan,
+                    column -> () -> input.get(columns.indexOf(column)),
+                    this::receiveBatch,
+                    _ -> (receiver, writer) -> addFrame(index, receiver, writer),
+                    index,
+                    count);
             columns.forEach(column -> output.add(operator.bindOutput(column)));
         }
 
@@ -72,15 +76,18 @@ final ExchangeOperator operator;
     /** Delivers what has been sent, and returns the rows that each task emits. */
     List<List<List<Object>>> finishStep() {
         tasks.forEach(task -> task.operator.flush());
-sentBytes = tasks.stream().flatMap(task -> task.inbox.stream()).mapToLong(frame -> frame.bytes().length()).sum();
-return tasks.stream().map(this::deliverFrames).toList();
-}
+        sentBytes = tasks.stream()
+                .flatMap(task -> task.inbox.stream())
+                .mapToLong(frame -> frame.bytes().length())
+                .sum();
+        return tasks.stream().map(this::deliverFrames).toList();
+    }
 
-/** Ends a step without delivering its frames. */
-void discardFrames() {
-tasks.forEach(task -> task.operator.flush());
-tasks.forEach(task -> task.inbox.clear());
-}
+    /** Ends a step without delivering its frames. */
+    void discardFrames() {
+        tasks.forEach(task -> task.operator.flush());
+        tasks.forEach(task -> task.inbox.clear());
+    }
 
     /** Returns the size of all messages of the last step. */
     long getSentBytes() {
@@ -92,17 +99,17 @@ tasks.forEach(task -> task.inbox.clear());
     }
 
     private void addFrame(int sender, int receiver, Consumer<ByteWriter> contentWriter) {
-ByteWriter content = new ByteWriter();
-contentWriter.accept(content);
-byte[] padded = Arrays.copyOf(content.getArray(), content.getLength() + StageChannel.Frame.PADDING_BYTES);
-tasks.get(receiver).inbox.add(new StageChannel.Frame(sender, new ByteSlice(padded, 0, content.getLength())));
-}
+        ByteWriter content = new ByteWriter();
+        contentWriter.accept(content);
+        byte[] padded = Arrays.copyOf(content.getArray(), content.getLength() + StageChannel.Frame.PADDING_BYTES);
+        tasks.get(receiver).inbox.add(new StageChannel.Frame(sender, new ByteSlice(padded, 0, content.getLength())));
+    }
 
-private List<List<Object>> deliverFrames(Task task) {
-task.received.clear();
-task.inbox.sort(Comparator.comparingInt(StageChannel.Frame::sender));
-task.operator.receiveFrames(task.inbox);
-task.inbox.clear();
-return List.copyOf(task.received);
+    private List<List<Object>> deliverFrames(Task task) {
+        task.received.clear();
+        task.inbox.sort(Comparator.comparingInt(StageChannel.Frame::sender));
+        task.operator.receiveFrames(task.inbox);
+        task.inbox.clear();
+        return List.copyOf(task.received);
     }
 }

@@ -1,7 +1,6 @@
 package io.bullpen.planner;
 
 import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.PaneAggregate;
@@ -47,7 +46,9 @@ final class ArrivalOrderPlanner {
             case PhysicalOperator.Exchange exchange ->
                 (exchange.slicing() == null || pane.owner() != null)
                         && exchange.order() != null
-                        && new GroupKeys(pane.keys()).listExpressions().containsAll(exchange.order().keys());
+                        && new GroupKeys(pane.keys())
+                                .listExpressions()
+                                .containsAll(exchange.order().keys());
             case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
                 receivesEventOrder(input, pane);
             default -> false;

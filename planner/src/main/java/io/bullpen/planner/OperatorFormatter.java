@@ -60,11 +60,12 @@ final class OperatorFormatter {
                         + (exchange.order() == null ? "" : " merge=" + formatOrder(exchange.order()));
             case PhysicalOperator.Over over -> formatOver(over);
             case PhysicalOperator.PaneAggregate pane ->
-                "PaneAggregate %spane=%s %s"
+                "PaneAggregate %spane=%s %s%s"
                         .formatted(
                                 pane.combining() ? "combining " : "",
                                 formatDuration(pane.paneNanos()),
-                                formatAggregation(pane.keys(), pane.calls()));
+                                formatAggregation(pane.keys(), pane.calls()),
+                                pane.owner() == null ? "" : " split_keys_to=" + formatRouting(pane.owner()));
             case PhysicalOperator.WindowMerge merge -> {
                 labelsByColumnName.put(merge.windowStart().name(), "window_start");
                 labelsByColumnName.put(merge.windowEnd().name(), "window_end");

@@ -168,6 +168,7 @@ final class PlanExplainer {
             }
             Routing routing = switch (node.operator()) {
                 case PhysicalOperator.Exchange exchange -> exchange.routing();
+                case PhysicalOperator.PaneAggregate pane -> pane.owner();
                 case PhysicalOperator.Scan scan ->
                     StreamProperties.ofSource(scan.table()).routing();
                 default -> null;

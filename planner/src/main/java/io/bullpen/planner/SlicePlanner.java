@@ -1,7 +1,5 @@
 package io.bullpen.planner;
 
-import java.util.function.Predicate;
-
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -23,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,7 @@ final class SlicePlanner {
      * @param acceptsOver false after an OVER operator, whose results are not known when boundaries are exchanged
      * @param hasBoundaries true if an OVER operator computes slices of the same exchange
      */
-private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acceptsOver, boolean hasBoundaries) {}
+    private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acceptsOver, boolean hasBoundaries) {}
 
     private SlicePlanner(StreamTable table, List<KeySplit> splits) {
         this.table = table;
@@ -106,7 +105,8 @@ private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acce
                 node.id(),
                 new PhysicalNode(
                         node.id(), node.inputId(), new Exchange(exchange.routing(), exchange.order(), slicing)));
-        addSlicedConsumers(node, new SlicedRows(slicing, owner, true, reachesOperator(node, SlicePlanner::isSplittableOver)));
+        addSlicedConsumers(
+                node, new SlicedRows(slicing, owner, true, reachesOperator(node, SlicePlanner::isSplittableOver)));
     }
 
     /** A compound key is frequent only if each of its columns is split. Any one suffices, so it takes the cheapest. */
@@ -135,20 +135,23 @@ private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acce
     }
 
     private boolean benefitsFromSplit(PhysicalNode node) {
-return reachesOperator(node, operator -> operator instanceof PhysicalOperator.PaneAggregate || isSplittableOver(operator));
-}
+        return reachesOperator(
+                node, operator -> operator instanceof PhysicalOperator.PaneAggregate || isSplittableOver(operator));
+    }
 
-/** Searches the descendants of {@code node}, down to the first exchange or stateful operator of each path. */
-private boolean reachesOperator(PhysicalNode node, Predicate<PhysicalOperator> condition) {
-return getConsumers(node.id()).stream().anyMatch(consumer -> condition.test(consumer.operator()) || switch (consumer.operator()) {
-case Exchange _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> false;
-default -> reachesOperator(consumer, condition);
-});
-}
+    /** Searches the descendants of {@code node}, down to the first exchange or stateful operator of each path. */
+    private boolean reachesOperator(PhysicalNode node, Predicate<PhysicalOperator> condition) {
+        return getConsumers(node.id()).stream()
+                .anyMatch(consumer -> condition.test(consumer.operator())
+                        || switch (consumer.operator()) {
+                            case Exchange _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> false;
+                            default -> reachesOperator(consumer, condition);
+                        });
+    }
 
-private static boolean isSplittableOver(PhysicalOperator operator) {
-return operator instanceof PhysicalOperator.Over over && canSplitKeys(over.calls());
-}
+    private static boolean isSplittableOver(PhysicalOperator operator) {
+        return operator instanceof PhysicalOperator.Over over && canSplitKeys(over.calls());
+    }
 
     static boolean canSplitKeys(List<PhysicalOperator.StartedCall> calls) {
         return findObstacle(calls).isEmpty()
@@ -171,11 +174,12 @@ return operator instanceof PhysicalOperator.Over over && canSplitKeys(over.calls
                                         over.placement(), new PhysicalOperator.MergeOrder(over.keys(), List.of())));
                     }
                 }
-                case PhysicalOperator.PaneAggregate pane when shouldReturnSplitKeys(node, rows) -> {
-Routing owner = new GroupKeys(pane.keys()).translateRouting(Objects.requireNonNull(rows.owner()));
-addUnchanged(new PhysicalNode(node.id(), input.id(), pane.withOwner(owner)));
-}
-case PhysicalOperator.WindowMerge merge ->
+                case PhysicalOperator.PaneAggregate pane
+                when shouldReturnSplitKeys(node, rows) -> {
+                    Routing owner = new GroupKeys(pane.keys()).translateRouting(Objects.requireNonNull(rows.owner()));
+                    addUnchanged(new PhysicalNode(node.id(), input.id(), pane.withOwner(owner)));
+                }
+                case PhysicalOperator.WindowMerge merge ->
                     addAfterExchange(node, new Exchange(merge.placement(), null));
                 case Exchange exchange ->
                     addUnchanged(
@@ -189,16 +193,17 @@ case PhysicalOperator.WindowMerge merge ->
     }
 
     /**
- * A pane that returns its split keys spares its merges an exchange of all keys. That delays any other exchange of its
- * output by a stage, which is acceptable only where boundaries need that stage too.
- */
-private boolean shouldReturnSplitKeys(PhysicalNode pane, SlicedRows rows) {
-return rows.acceptsOver() && rows.slicing().column() != null
-&& reachesOperator(pane, PhysicalOperator.WindowMerge.class::isInstance)
-&& (rows.hasBoundaries() || !reachesOperator(pane, Exchange.class::isInstance));
-}
+     * A pane that returns its split keys spares its merges an exchange of all keys. That delays any other exchange of its
+     * output by a stage, which is acceptable only where boundaries need that stage too.
+     */
+    private boolean shouldReturnSplitKeys(PhysicalNode pane, SlicedRows rows) {
+        return rows.acceptsOver()
+                && rows.slicing().column() != null
+                && reachesOperator(pane, PhysicalOperator.WindowMerge.class::isInstance)
+                && (rows.hasBoundaries() || !reachesOperator(pane, Exchange.class::isInstance));
+    }
 
-private void addSliced(PhysicalNode node, SlicedRows output) {
+    private void addSliced(PhysicalNode node, SlicedRows output) {
         resultsById.put(node.id(), node);
         addSlicedConsumers(node, output);
     }

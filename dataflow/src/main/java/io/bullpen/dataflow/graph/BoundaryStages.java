@@ -1,17 +1,13 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.exchange.ExchangeOperator;
-
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.Slicing;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.over.SliceBoundaries;
-import io.bullpen.runtime.stateless.FilterOperator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,40 +25,41 @@ import java.util.function.BiFunction;
  * </pre>
  */
 final class BoundaryStages {
-private static final int STAGE_COUNT = 2;
+    private static final int STAGE_COUNT = 2;
 
-private final StageList stages;
-private final int taskCount;
-private final ExchangeOperator exchange;
-private final NodeOutput queuedRows;
-private final Map<String, NodeOutput> firstStageRowsByNodeId = new HashMap<>();
-private int operatorCount;
+    private final StageList stages;
+    private final int taskCount;
+    private final ExchangeOperator exchange;
+    private final NodeOutput queuedRows;
+    private final Map<String, NodeOutput> firstStageRowsByNodeId = new HashMap<>();
+    private int operatorCount;
 
-BoundaryStages(String exchangeId, ExchangeOperator exchange, NodeOutput received, StageList stages, int taskCount) {
-this.exchange = exchange;
-this.stages = stages;
-this.taskCount = taskCount;
-queuedRows = stages.addQueue(received, STAGE_COUNT);
-firstStageRowsByNodeId.put(exchangeId, received);
-}
+    BoundaryStages(String exchangeId, ExchangeOperator exchange, NodeOutput received, StageList stages, int taskCount) {
+        this.exchange = exchange;
+        this.stages = stages;
+        this.taskCount = taskCount;
+        queuedRows = stages.addQueue(received, STAGE_COUNT);
+        firstStageRowsByNodeId.put(exchangeId, received);
+    }
 
-/** Returns the output of the exchange in the third stage. */
+    /** Returns the output of the exchange in the third stage. */
     NodeOutput getQueuedRows() {
         return queuedRows;
     }
 
     /** Returns the rows that {@code node} would consume in the first stage. */
-NodeOutput getFirstStageInput(PhysicalNode node) {
-return Objects.requireNonNull(firstStageRowsByNodeId.get(node.inputId()));
-}
+    NodeOutput getFirstStageInput(PhysicalNode node) {
+        return Objects.requireNonNull(firstStageRowsByNodeId.get(node.inputId()));
+    }
 
-/**
- * Adds the first stage's copy of a filter or join, which {@code factory} creates from its input and consumer.
- *
- * @param needsAllRows false if only tails follow the copy
- */
-void addStatelessCopy(PhysicalNode node, boolean needsAllRows, BiFunction<NodeOutput, BatchConsumer, Operator> factory) {
-NodeOutput input = needsAllRows ? getFirstStageInput(node) : selectSlicedInput(node);
+    /**
+     * Adds the first stage's copy of a filter or join, which {@code factory} creates from its input and consumer.
+     *
+     * @param needsAllRows false if only tails follow the copy
+     */
+    void addStatelessCopy(
+            PhysicalNode node, boolean needsAllRows, BiFunction<NodeOutput, BatchConsumer, Operator> factory) {
+        NodeOutput input = needsAllRows ? getFirstStageInput(node) : selectSlicedInput(node);
         NodeOutput output = input.deriveOutput(node.operator());
         stages.addOperator(input, factory.apply(input, output.getScope()), output);
         firstStageRowsByNodeId.put(node.id(), output);
@@ -78,15 +75,16 @@ NodeOutput input = needsAllRows ? getFirstStageInput(node) : selectSlicedInput(n
                 taskCount,
                 operatorCount++);
         int first = input.getStageIndex();
-SliceBoundaries boundaries = new SliceBoundaries(plan, operator, input.getScope(), placement, stages.getLink(first), stages.getLink(first + 1));
+        SliceBoundaries boundaries = new SliceBoundaries(
+                plan, operator, input.getScope(), placement, stages.getLink(first), stages.getLink(first + 1));
         input.getScope().addConsumer(boundaries::addToTails);
         input.getScope().addConsumer(computedRows);
         stages.getStage(first).addFinishAction(boundaries::sendTails);
         stages.getStage(first + 1).addCutAction(boundaries::sendFinalStates);
-stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
+        stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
     }
 
     private NodeOutput selectSlicedInput(PhysicalNode node) {
-return stages.addBatchFilter(getFirstStageInput(node), exchange::isBatchSliced);
+        return stages.addBatchFilter(getFirstStageInput(node), exchange::isBatchSliced);
     }
 }

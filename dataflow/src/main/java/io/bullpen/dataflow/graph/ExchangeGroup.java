@@ -1,19 +1,16 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.BitSet;
-import io.bullpen.runtime.StageLink;
-
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StageLink;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -66,12 +63,18 @@ final class ExchangeGroup implements StageLink {
                 readFrames(sender, new ByteReader(messages.get(sender)), framesByChannel);
             }
         }
-        framesByChannel.keySet().intStream().sorted().forEach(index -> channels.get(index).receiveFrames(framesByChannel.get(index)));
+        framesByChannel
+                .keySet()
+                .intStream()
+                .sorted()
+                .forEach(index -> channels.get(index).receiveFrames(framesByChannel.get(index)));
     }
 
-    private static void readFrames(int sender, ByteReader message, Int2ObjectMap<List<StageChannel.Frame>> framesByChannel) {
+    private static void readFrames(
+            int sender, ByteReader message, Int2ObjectMap<List<StageChannel.Frame>> framesByChannel) {
         while (message.getRemaining() > StageChannel.Frame.PADDING_BYTES) {
-            framesByChannel.computeIfAbsent(message.readVarintAsInt(), _ -> new ArrayList<>())
+            framesByChannel
+                    .computeIfAbsent(message.readVarintAsInt(), _ -> new ArrayList<>())
                     .add(new StageChannel.Frame(sender, SizedBlocks.readBlock(message)));
         }
     }

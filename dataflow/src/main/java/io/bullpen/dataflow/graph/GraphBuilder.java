@@ -54,9 +54,9 @@ final class GraphBuilder {
     private final Set<String> overInputIds = new HashSet<>();
 
     /** The nodes whose rows have a consumer that is not on such a path. */
-private final Set<String> otherInputIds = new HashSet<>();
+    private final Set<String> otherInputIds = new HashSet<>();
 
-private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
+    private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
     private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
     private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
@@ -110,19 +110,21 @@ private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>
     }
 
     private boolean feedsOver(PhysicalNode node) {
-return switch (node.operator()) {
+        return switch (node.operator()) {
             case PhysicalOperator.Over _ -> true;
             case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
                 overInputIds.contains(node.id());
             default -> false;
         };
-        }
+    }
 
-private void collectOverInput(PhysicalNode node) {
-if (feedsOver(node)) {
+    private void collectOverInput(PhysicalNode node) {
+        if (feedsOver(node)) {
             overInputIds.add(node.inputId());
         }
-if (!feedsOver(node) || otherInputIds.contains(node.id())) { otherInputIds.add(node.inputId()); }
+        if (!feedsOver(node) || otherInputIds.contains(node.id())) {
+            otherInputIds.add(node.inputId());
+        }
     }
 
     private List<ErrorOutput> getErrorOutputs(String nodeId) {
@@ -130,12 +132,14 @@ if (!feedsOver(node) || otherInputIds.contains(node.id())) { otherInputIds.add(n
     }
 
     private NodeOutput getInput(PhysicalNode node) {
-BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
-return boundaryStages == null || feedsOver(node) ? Objects.requireNonNull(outputsByNodeId.get(node.inputId())) : boundaryStages.getFirstStageInput(node);
-}
+        BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
+        return boundaryStages == null || feedsOver(node)
+                ? Objects.requireNonNull(outputsByNodeId.get(node.inputId()))
+                : boundaryStages.getFirstStageInput(node);
+    }
 
-private void addNode(PhysicalNode node) {
-NodeOutput input = getInput(node);
+    private void addNode(PhysicalNode node) {
+        NodeOutput input = getInput(node);
         switch (node.operator()) {
             case PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
@@ -151,22 +155,23 @@ NodeOutput input = getInput(node);
             RowErrorListener listener = ResultSizeLimit.listStrings(result).isEmpty()
                     ? bindErrorListener(node, input, result.columns())
                     : ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()));
-            SharedPrefixes.View shared = outputSharing.findView( input, result);
+            SharedPrefixes.View shared = outputSharing.findView(input, result);
             input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared));
             return;
         }
         if (node.operator() instanceof PhysicalOperator.PaneAggregate pane && pane.owner() != null) {
-addSplitPane(node, pane, input, path);
-return;
-}
-NodeOutput output = input.deriveOutput(node.operator());
+            addSplitPane(node, pane, input, path);
+            return;
+        }
+        NodeOutput output = input.deriveOutput(node.operator());
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         profiler.addNode(node, output, operator::getRetainedBytes);
         outputSharing.addOperator(node, input, operator, output);
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path.appendOperator(operator));
-        if (operator instanceof ExchangeOperator exchange) { if (exchange.hasSlices() && overInputIds.contains(node.id())) {
+        if (operator instanceof ExchangeOperator exchange) {
+            if (exchange.hasSlices() && overInputIds.contains(node.id())) {
                 var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, taskCount);
                 boundaryStagesByNodeId.put(node.id(), boundaryStages);
                 outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
@@ -176,15 +181,19 @@ NodeOutput output = input.deriveOutput(node.operator());
         }
     }
 
-    private void addSplitPane(PhysicalNode node, PhysicalOperator.PaneAggregate pane, NodeOutput input, QueryPath path) {
-var builder = new SplitPaneBuilder(stages, (part, rows, downstream) -> createOperator(new PhysicalNode(node.id(), node.inputId(), part), rows, downstream));
-NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
-profiler.addNode(node, output, builder::getRetainedBytes);
-outputsByNodeId.put(node.id(), output);
-pathsByNodeId.put(node.id(), path);
-}
+    private void addSplitPane(
+            PhysicalNode node, PhysicalOperator.PaneAggregate pane, NodeOutput input, QueryPath path) {
+        var builder = new SplitPaneBuilder(
+                stages,
+                (part, rows, downstream) ->
+                        createOperator(new PhysicalNode(node.id(), node.inputId(), part), rows, downstream));
+        NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
+        profiler.addNode(node, output, builder::getRetainedBytes);
+        outputsByNodeId.put(node.id(), output);
+        pathsByNodeId.put(node.id(), path);
+    }
 
-private void extendBoundaryStages(PhysicalNode node, Operator operator) {
+    private void extendBoundaryStages(PhysicalNode node, Operator operator) {
         BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
         if (boundaryStages == null) {
             return;
@@ -194,7 +203,10 @@ private void extendBoundaryStages(PhysicalNode node, Operator operator) {
         } else if (overInputIds.contains(node.id())) {
             // No query is downstream of the copy's ID, so only the original reports errors.
             PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputId(), node.operator());
-            boundaryStages.addStatelessCopy(node, otherInputIds.contains(node.id()), (input, downstream) -> createOperator(copy, input, downstream));
+            boundaryStages.addStatelessCopy(
+                    node,
+                    otherInputIds.contains(node.id()),
+                    (input, downstream) -> createOperator(copy, input, downstream));
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
         }
     }
@@ -216,7 +228,9 @@ private void extendBoundaryStages(PhysicalNode node, Operator operator) {
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
                 new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
-            case PhysicalOperator.Exchange exchange -> new ExchangeOperator(exchange, scope, downstream, stages.getLink(input.getStageIndex()), taskIndex, taskCount);
+            case PhysicalOperator.Exchange exchange ->
+                new ExchangeOperator(
+                        exchange, scope, downstream, stages.getLink(input.getStageIndex()), taskIndex, taskCount);
             case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " cannot be an inner node of a plan");

@@ -85,7 +85,7 @@ final class OutputSharing {
     }
 
     /** Returns null if the key or the first column of {@code plan} is computed after the origin of its rows. */
-    SharedPrefixes.@Nullable View findView( NodeOutput input, PhysicalOperator.Output plan) {
+    SharedPrefixes.@Nullable View findView(NodeOutput input, PhysicalOperator.Output plan) {
         Origin origin = getOrigin(input);
         int columnCount =
                 (int) plan.columns().stream().takeWhile(origin::providesColumn).count();
@@ -117,7 +117,7 @@ final class OutputSharing {
         return routers.computeIfAbsent(routing, Router::new);
     }
 
-    private Origin getOrigin( NodeOutput input) {
+    private Origin getOrigin(NodeOutput input) {
         return origins.getOrDefault(input, new Origin(input.getScope(), null, List.of()));
     }
 

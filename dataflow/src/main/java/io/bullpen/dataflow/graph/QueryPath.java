@@ -1,16 +1,18 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.exchange.ExchangeOperator;
-import org.jspecify.annotations.Nullable;
-
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.stateless.LookupJoinOperator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The operators between the scan and a plan node that have state or drop rows, and the last exchange. */
-record QueryPath(List<StatefulOperator> statefulOperators, List<LookupJoinOperator> joins, @Nullable ExchangeOperator lastExchange) {
+record QueryPath(
+        List<StatefulOperator> statefulOperators,
+        List<LookupJoinOperator> joins,
+        @Nullable ExchangeOperator lastExchange) {
     static final QueryPath EMPTY = new QueryPath(List.of(), List.of(), null);
 
     QueryPath appendOperator(Operator operator) {
@@ -19,11 +21,14 @@ record QueryPath(List<StatefulOperator> statefulOperators, List<LookupJoinOperat
                 new QueryPath(
                         Stream.concat(statefulOperators.stream(), Stream.of(stateful))
                                 .toList(),
-                        joins, lastExchange); case LookupJoinOperator join ->
+                        joins,
+                        lastExchange);
+            case LookupJoinOperator join ->
                 new QueryPath(
                         statefulOperators,
-                        Stream.concat(joins.stream(), Stream.of(join)).toList(), lastExchange);
-case ExchangeOperator exchange -> new QueryPath(statefulOperators, joins, exchange);
+                        Stream.concat(joins.stream(), Stream.of(join)).toList(),
+                        lastExchange);
+            case ExchangeOperator exchange -> new QueryPath(statefulOperators, joins, exchange);
             default -> this;
         };
     }

@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.ArrayList;
-import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.exchange.ExchangeOperator;
-import java.util.List;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.runtime.Operator;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.Operator;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Builds a pane aggregate that has an owner routing. Only the partial aggregates of split keys carry positions and pass
@@ -38,7 +38,9 @@ final class SplitPaneBuilder {
     NodeOutput addPane(PhysicalOperator.PaneAggregate pane, NodeOutput input, ExchangeOperator slicedExchange) {
         NodeOutput unsplitRows = stages.addBatchFilter(input, () -> !slicedExchange.isBatchSliced());
         NodeOutput unsplitPartials = stages.addQueue(addOperators(unsplitRows, pane), 1);
-        List<NamedExpression> outputKeys = pane.keys().stream().map(key -> new NamedExpression(key.name(), key.toReference())).toList();
+        List<NamedExpression> outputKeys = pane.keys().stream()
+                .map(key -> new NamedExpression(key.name(), key.toReference()))
+                .toList();
         NodeOutput splitPartials = addOperators(
                 stages.addBatchFilter(input, slicedExchange::isBatchSliced),
                 new PhysicalOperator.PaneAggregate(pane.paneNanos(), pane.keys(), pane.calls(), /* combining= */ false),

@@ -39,17 +39,23 @@ final class Stage {
     }
 
     /** Is {@link #addFinishAction} for the steps that are cuts. */
-void addCutAction(Runnable action) {
-addListener(new StepListener() {
-@Override
-public void finishStep(Step step) { if (step.cut()) { action.run(); } }
+    void addCutAction(Runnable action) {
+        addListener(new StepListener() {
+            @Override
+            public void finishStep(Step step) {
+                if (step.cut()) {
+                    action.run();
+                }
+            }
 
-@Override
-public long getIdleEndNanos() { return Long.MAX_VALUE; }
-});
-}
+            @Override
+            public long getIdleEndNanos() {
+                return Long.MAX_VALUE;
+            }
+        });
+    }
 
-void addStatefulNode(StatefulNode node) {
+    void addStatefulNode(StatefulNode node) {
         statefulNodes.add(node);
     }
 

@@ -1,14 +1,12 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.function.BooleanSupplier;
-
-import io.bullpen.runtime.StageLink;
-
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.stateless.FilterOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The stages of a graph under construction. */
 final class StageList {
@@ -45,22 +43,24 @@ final class StageList {
                 : operator.bindOutput((ColumnReference) expression));
     }
 
-/** Returns the rows of {@code input} in the stage that is {@code stageOffset} later. */
-NodeOutput addQueue(NodeOutput input, int stageOffset) {
-NodeOutput output = input.deriveCopy(stageOffset);
-StepQueue queue = new StepQueue(input.getScope(), output.getScope());
-addOperator(input, queue, output);
-getStage(output.getStageIndex()).addFinishAction(queue::emitOldestStep);
-return output;
-}
+    /** Returns the rows of {@code input} in the stage that is {@code stageOffset} later. */
+    NodeOutput addQueue(NodeOutput input, int stageOffset) {
+        NodeOutput output = input.deriveCopy(stageOffset);
+        StepQueue queue = new StepQueue(input.getScope(), output.getScope());
+        addOperator(input, queue, output);
+        getStage(output.getStageIndex()).addFinishAction(queue::emitOldestStep);
+        return output;
+    }
 
-/** Returns the batches of {@code input} during which {@code condition} is true, without copying them. */
-NodeOutput addBatchFilter(NodeOutput input, BooleanSupplier condition) {
-NodeOutput output = input.deriveCopy(0);
-input.getScope().addConsumer(rowCount -> {
-if (condition.getAsBoolean()) { output.getScope().acceptBatch(rowCount); }
-});
-output.setSource(input.getScope());
-return output;
-}
+    /** Returns the batches of {@code input} during which {@code condition} is true, without copying them. */
+    NodeOutput addBatchFilter(NodeOutput input, BooleanSupplier condition) {
+        NodeOutput output = input.deriveCopy(0);
+        input.getScope().addConsumer(rowCount -> {
+            if (condition.getAsBoolean()) {
+                output.getScope().acceptBatch(rowCount);
+            }
+        });
+        output.setSource(input.getScope());
+        return output;
+    }
 }

@@ -1,7 +1,7 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.ColumnReader;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.ColumnReader;
 import java.util.List;
 
 /** Passes on the batches of several outputs of one stage, each of which has every column that a consumer binds. */
@@ -27,7 +27,8 @@ final class Union {
     }
 
     private ColumnReader bindColumn(Expression column) {
-        List<ColumnReader> readers = inputs.stream().map(input -> input.getScope().bind(column)).toList();
+        List<ColumnReader> readers =
+                inputs.stream().map(input -> input.getScope().bind(column)).toList();
         return () -> readers.get(activeIndex).read();
     }
 }

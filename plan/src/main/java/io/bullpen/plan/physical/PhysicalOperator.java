@@ -83,16 +83,24 @@ public sealed interface PhysicalOperator {
      *     operator then ends a stage, after which each group has one partial aggregate, in the task of its owner.
      */
     record PaneAggregate(
-            long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining, boolean ordered, @Nullable Routing owner)
+            long paneNanos,
+            List<NamedExpression> keys,
+            List<AggregateCall> calls,
+            boolean combining,
+            boolean ordered,
+            @Nullable Routing owner)
             implements PhysicalOperator {
         public PaneAggregate(long paneNanos, List<NamedExpression> keys, List<AggregateCall> calls, boolean combining) {
             this(paneNanos, keys, calls, combining, false, null);
         }
 
         public PaneAggregate withOrderedInput() {
-            return new PaneAggregate(paneNanos, keys, calls, combining, true, owner); }
+            return new PaneAggregate(paneNanos, keys, calls, combining, true, owner);
+        }
 
-public PaneAggregate withOwner(Routing newOwner) { return new PaneAggregate(paneNanos, keys, calls, combining, ordered, newOwner); }
+        public PaneAggregate withOwner(Routing newOwner) {
+            return new PaneAggregate(paneNanos, keys, calls, combining, ordered, newOwner);
+        }
     }
 
     /**

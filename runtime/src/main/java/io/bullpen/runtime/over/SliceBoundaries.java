@@ -1,14 +1,12 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.runtime.StageLink;
-
 import io.bullpen.data.ByteReader;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.StatefulOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -39,16 +37,16 @@ public final class SliceBoundaries {
     private final Placement placement;
 
     private final StageLink.Outbox initialOutbox;
-private final StageLink.Outbox tailOutbox;
-private final StageLink.Outbox boundaryOutbox;
-private final StageLink.Outbox finalOutbox;
+    private final StageLink.Outbox tailOutbox;
+    private final StageLink.Outbox boundaryOutbox;
+    private final StageLink.Outbox finalOutbox;
 
     private final IntSet tailKeyIds = new IntLinkedOpenHashSet();
-    
-/** The keys of {@code combined} that have had rows since the last cut. */
-private final IntSet changedKeyIds = new IntLinkedOpenHashSet();
 
-private final IntArrayList loadedKeyIds = new IntArrayList();
+    /** The keys of {@code combined} that have had rows since the last cut. */
+    private final IntSet changedKeyIds = new IntLinkedOpenHashSet();
+
+    private final IntArrayList loadedKeyIds = new IntArrayList();
     private List<StageChannel.Frame> finalStates = List.of();
     private boolean initialStatesSent;
 
@@ -69,15 +67,22 @@ private final IntArrayList loadedKeyIds = new IntArrayList();
 
     /** {@code slicedInput} has the sliced rows that {@code operator} receives two stages later. */
     public SliceBoundaries(
-            PhysicalOperator.Over plan, OverOperator operator, InputBinder slicedInput, Placement placement, StageLink toCombiners, StageLink fromCombiners) { this.placement = placement;
+            PhysicalOperator.Over plan,
+            OverOperator operator,
+            InputBinder slicedInput,
+            Placement placement,
+            StageLink toCombiners,
+            StageLink fromCombiners) {
+        this.placement = placement;
         this.operator = operator;
         tails = new OverState(plan, slicedInput);
         combined = new OverState(plan, slicedInput);
         initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
-tailOutbox = toCombiners.addChannel(this::combineTails);
-boundaryOutbox = fromCombiners.addChannel(frames -> loadedKeyIds.addAll(replaceStates(operator.getState(), frames)));
-finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
-}
+        tailOutbox = toCombiners.addChannel(this::combineTails);
+        boundaryOutbox =
+                fromCombiners.addChannel(frames -> loadedKeyIds.addAll(replaceStates(operator.getState(), frames)));
+        finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
+    }
 
     /** Adds a batch of the sliced input, in the first stage. */
     public void addToTails(int rowCount) {
@@ -93,8 +98,10 @@ finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
             initialStatesSent = true;
             routeStates(initialOutbox, operator.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
         }
-        if (tailKeyIds.isEmpty()) { return; }
-int[] keyIds = tailKeyIds.toIntArray();
+        if (tailKeyIds.isEmpty()) {
+            return;
+        }
+        int[] keyIds = tailKeyIds.toIntArray();
         routeStates(tailOutbox, tails, keyIds, placement.combinerOffset());
         tails.clearStates(keyIds);
         tails.compactDictionaries();
@@ -102,12 +109,12 @@ int[] keyIds = tailKeyIds.toIntArray();
     }
 
     /** Ends the second stage of a step that is a cut. */
-public void sendFinalStates() {
-routeStates(finalOutbox, combined, changedKeyIds.toIntArray(), 0);
-changedKeyIds.clear();
-}
+    public void sendFinalStates() {
+        routeStates(finalOutbox, combined, changedKeyIds.toIntArray(), 0);
+        changedKeyIds.clear();
+    }
 
-/** Ends the third stage, after the operator has finished the step. */
+    /** Ends the third stage, after the operator has finished the step. */
     public void restoreOwnership() {
         operator.getState().clearStates(loadedKeyIds.toIntArray());
         loadedKeyIds.clear();
@@ -116,14 +123,14 @@ changedKeyIds.clear();
     }
 
     private void combineTails(List<StageChannel.Frame> frames) {
-        
+
         for (StageChannel.Frame frame : frames) {
-ByteReader source = new ByteReader(frame.bytes());
-int[] keyIds = combined.readKeys(source);
-boundaryOutbox.sendFrame(frame.sender(), boundaries -> combined.writeStates(boundaries, keyIds));
-combined.appendStates(source, keyIds);
-changedKeyIds.addAll(IntArrayList.wrap(keyIds));
-}
+            ByteReader source = new ByteReader(frame.bytes());
+            int[] keyIds = combined.readKeys(source);
+            boundaryOutbox.sendFrame(frame.sender(), boundaries -> combined.writeStates(boundaries, keyIds));
+            combined.appendStates(source, keyIds);
+            changedKeyIds.addAll(IntArrayList.wrap(keyIds));
+        }
 
         combined.compactDictionaries();
     }
@@ -147,19 +154,20 @@ changedKeyIds.addAll(IntArrayList.wrap(keyIds));
                     .computeIfAbsent(KeyGroups.getOwner(keyGroups[i], placement.taskCount()), _ -> new IntArrayList())
                     .add(keyIds[i]);
         }
-        keyIdsByOwner.forEach((owner, ownedKeyIds) ->
-                outbox.sendFrame((owner + taskOffset) % placement.taskCount(), frame -> state.writeStates(frame, ownedKeyIds.toIntArray())));
+        keyIdsByOwner.forEach((owner, ownedKeyIds) -> outbox.sendFrame(
+                (owner + taskOffset) % placement.taskCount(),
+                frame -> state.writeStates(frame, ownedKeyIds.toIntArray())));
     }
 
     /** Overwrites the keys that {@code frames} have, and returns their IDs. */
     private static IntArrayList replaceStates(OverState state, List<StageChannel.Frame> frames) {
         IntArrayList replacedKeyIds = new IntArrayList();
         for (StageChannel.Frame frame : frames) {
-ByteReader source = new ByteReader(frame.bytes());
-                int[] keyIds = state.readKeys(source);
-                state.clearStates(keyIds);
-                state.appendStates(source, keyIds);
-                replacedKeyIds.addElements(replacedKeyIds.size(), keyIds);
+            ByteReader source = new ByteReader(frame.bytes());
+            int[] keyIds = state.readKeys(source);
+            state.clearStates(keyIds);
+            state.appendStates(source, keyIds);
+            replacedKeyIds.addElements(replacedKeyIds.size(), keyIds);
         }
         return replacedKeyIds;
     }

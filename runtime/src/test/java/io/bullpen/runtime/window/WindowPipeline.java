@@ -37,7 +37,8 @@ final class WindowPipeline implements StatefulOperator {
         var second = new PhysicalOperator.PaneAggregate(
                 paneNanos, plan.keys(), plan.calls().reversed(), true);
         if (plan.ordered()) {
-            var ordered = new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false).withOrderedInput();
+            var ordered = new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false)
+                    .withOrderedInput();
             stages.add(new PaneAggregateOperator(
                     ordered, keys, binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
         } else {

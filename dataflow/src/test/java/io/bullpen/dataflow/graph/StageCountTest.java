@@ -1,0 +1,50 @@
+package io.bullpen.dataflow.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.planner.Planner;
+import io.bullpen.sql.QueryTranslator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every stage ends with a round of messages that waits for the slowest task, so the count determines latency. */
+class StageCountTest {
+    @ParameterizedTest
+    @CsvSource({"SELECT, false, 3", "SELECT, true, 4", "TUMBLE, false, 3", "TUMBLE, true, 3"})
+    void addsOneStageOnlyForSplitFrames(String queryKeyword, boolean split, int expectedCount) throws IOException {
+        Workload workload =
+                new TradeWorkloads(new Random(0)).createWorkload(TradeWorkloads.DIRECTORY.resolve("standard.sql"), 1);
+        List<StandingQuery> queries = new ArrayList<>();
+        workload.queriesByName().forEach((name, sql) -> {
+            if (sql.text().contains(queryKeyword)) {
+                LogicalPlan plan =
+                        QueryTranslator.translateQuery(sql, List.of(workload.stream(), workload.reference()));
+                // Two-phase windows reuse the panes by symbol, and add an exchange after them.
+                Strategy strategy = sql.text().contains("JOIN") && sql.text().contains("GROUP BY")
+                        ? Strategy.TWO_PHASE
+                        : Strategy.KEY;
+                queries.add(new StandingQuery(queries.size(), name, plan, 0, strategy, DataFormat.AVRO, 1));
+            }
+        });
+        List<KeySplit> splits =
+                split ? List.of(new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5)))) : List.of();
+        PhysicalPlan plan = Planner.buildPlan(workload.stream(), queries, PlanChoices.NONE.withKeySplits(splits));
+
+        TaskGraph graph = OperatorGraph.create(plan, Map.of("symbols", new ReferenceRows(Map.of())), 0, 4);
+
+        assertThat(graph.getStageCount()).isEqualTo(expectedCount);
+    }
+}
