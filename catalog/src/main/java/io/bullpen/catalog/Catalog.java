@@ -99,7 +99,8 @@ public record Catalog(
                     newStreams.remove(table);
                     newReferences.remove(table);
                 }
-                case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
+                case CatalogChange.TakeSnapshot _ -> {}
+case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
                 case CatalogChange.RemoveDataflow(int id) -> {
                     newDataflows.remove(id);
                     newPlans.remove(id);

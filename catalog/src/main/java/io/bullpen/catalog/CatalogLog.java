@@ -1,5 +1,8 @@
 package io.bullpen.catalog;
 
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.OffsetRange;
+
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -27,8 +30,6 @@ import org.slf4j.LoggerFactory;
 /** Follows the catalog partition. Any thread may read it, and the thread of its scope changes it. */
 public final class CatalogLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogLog.class);
-    private static final Json JSON =
-            new Json(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
     private static final int FETCH_BYTES = 8 << 20;
     private static final int FETCH_WAIT_MILLIS = 1000;
     private static final int RETRY_MILLIS = 200;
@@ -37,10 +38,14 @@ public final class CatalogLog {
     private final LogPartition partition;
     private final Scope scope;
     private final Consumer<Catalog> listener;
-    private final ByteWriter partialTransaction = new ByteWriter();
+    private final CatalogCodec codec = new CatalogCodec();
     private final NavigableMap<Long, CompletableFuture<Catalog>> waitersByOffset = new TreeMap<>();
     private volatile Catalog catalog = Catalog.EMPTY;
     private long nextOffset;
+
+/** The catalog reflects all records below it. It trails {@code nextOffset} from a deleted range to the next snapshot. */
+private long appliedOffset;
+
     private long lastFetchMillis;
 
     /** The changes that produce catalog version {@code version}. */
@@ -59,16 +64,11 @@ public final class CatalogLog {
         return replayCatalog(log, namespace, _ -> {});
     }
 
-    /** Like {@link #readCatalog}, and passes every version to {@code versionVisitor} at least once. */
-    public static CompletableFuture<Catalog> replayCatalog(
-            LogService log, Namespace namespace, Consumer<Catalog> versionVisitor) {
-        AtomicReference<Catalog> result = new AtomicReference<>(Catalog.EMPTY);
-        ByteWriter partial = new ByteWriter();
-        Consumer<RecordCursor> visitor =
-                record -> versionVisitor.accept(result.updateAndGet(current -> applyRecord(current, record, partial)));
-        return PartitionScanner.scanAll(log, Runnable::run, namespace.getCatalogPartition(), visitor)
-                .thenApply(_ -> Objects.requireNonNull(result.get()));
-    }
+    /** Like {@link #readCatalog}, and passes every version that the topic retains to {@code versionVisitor} at least once. */
+public static CompletableFuture<Catalog> replayCatalog(LogService log, Namespace namespace, Consumer<Catalog> versionVisitor) {
+LogPartition partition = namespace.getCatalogPartition();
+return log.listOffsets(partition.topic()).thenCompose(offsets -> replayRange(log, partition, offsets.getFirst(), versionVisitor));
+}
 
     public void start() {
         LogReader reader = log.openReader();
@@ -93,7 +93,7 @@ public final class CatalogLog {
     public CompletableFuture<Catalog> readToEnd() {
         return log.listOffsets(partition.topic())
                 .thenComposeAsync(
-                        offsets -> offsets.getFirst().end() <= nextOffset
+                        offsets -> offsets.getFirst().end() <= appliedOffset
                                 ? CompletableFuture.completedFuture(catalog)
                                 : waitersByOffset.computeIfAbsent(
                                         offsets.getFirst().end(), _ -> new CompletableFuture<>()),
@@ -101,13 +101,22 @@ public final class CatalogLog {
     }
 
     public RecordChunk encodeTransaction(Transaction transaction) {
-        return StoredFormat.CATALOG.encodeRecords(
-                partition, Long.toString(transaction.version()), JSON.encodeValue(transaction));
-    }
+        return CatalogCodec.encodeTransaction(partition, transaction, catalog);
+}
+
+/** Returns true if the leader should record a {@link CatalogChange.TakeSnapshot}. Runs on the thread of the scope. */
+public boolean isSnapshotDue() {
+return codec.isSnapshotDue(scope.getEpochMillis());
+}
+
+/** Deletes the records before the latest snapshot. */
+public CompletableFuture<Void> deleteHistory() {
+return readToEnd().thenComposeAsync(_ -> log.deleteRecords(partition, codec.getTruncationOffset()), scope);
+}
 
     /** Applies a transaction that this node has committed, without waiting to read it back. */
     public void applyCommitted(Transaction transaction) {
-        publishCatalog(applyTransaction(catalog, transaction));
+        publishCatalog(CatalogCodec.applyTransaction(catalog, transaction));
     }
 
     private void fetchRecords(LogReader reader) {
@@ -118,20 +127,44 @@ public final class CatalogLog {
                     fetchRecords(reader);
                 },
                 failure -> {
-                    LOGGER.info("Cannot read {} yet: {}", partition, failure.getMessage());
-                    scope.schedule(RETRY_MILLIS, () -> fetchRecords(reader));
-                });
-    }
+if (isDataMissing(failure)) {
+skipDeletedRecords(reader, failure);
+} else {
+retryFetch(reader, failure);
+}
+});
+}
+
+private void skipDeletedRecords(LogReader reader, Throwable fetchFailure) {
+scope.whenDone(log.listOffsets(partition.topic()), offsets -> {
+OffsetRange retained = offsets.getFirst();
+if (retained.start() <= nextOffset) {
+retryFetch(reader, fetchFailure);
+return;
+}
+nextOffset = retained.start();
+codec.skipToSnapshot(retained);
+fetchRecords(reader);
+}, failure -> retryFetch(reader, failure));
+}
+
+private void retryFetch(LogReader reader, Throwable failure) {
+LOGGER.info("Cannot read {} yet: {}", partition, failure.getMessage());
+scope.schedule(RETRY_MILLIS, () -> fetchRecords(reader));
+}
 
     private void applyRecords(FetchedRecords fetched) {
         Catalog updated = catalog;
         while (fetched.records().advance()) {
-            updated = applyRecord(updated, fetched.records(), partialTransaction);
+            updated = codec.applyRecord(updated, fetched.records());
         }
         lastFetchMillis = scope.getElapsedMillis();
         nextOffset = fetched.nextOffset();
+if (codec.checkComplete(nextOffset)) {
+appliedOffset = nextOffset;
+}
         publishCatalog(updated);
-        while (!waitersByOffset.isEmpty() && waitersByOffset.firstKey() <= nextOffset) {
+        while (!waitersByOffset.isEmpty() && waitersByOffset.firstKey() <= appliedOffset) {
             waitersByOffset.pollFirstEntry().getValue().complete(catalog);
         }
     }
@@ -143,22 +176,30 @@ public final class CatalogLog {
         }
     }
 
-    private static Catalog applyRecord(Catalog current, RecordCursor record, ByteWriter partial) {
-        if (!StoredFormat.CATALOG.decodeRecord(record, partial)) {
-            return current;
-        }
-        Transaction transaction = JSON.decodeValue(partial.toSlice(), Transaction.class);
-        partial.setLength(0);
-        return applyTransaction(current, transaction);
-    }
+    /** Starts again if a compaction deletes a part of {@code range} before it is read. */
+private static CompletableFuture<Catalog> replayRange(LogService log, LogPartition partition, OffsetRange range, Consumer<Catalog> versionVisitor) {
+CatalogCodec codec = new CatalogCodec();
+if (range.start() > 0) {
+codec.skipToSnapshot(range);
+}
+AtomicReference<Catalog> result = new AtomicReference<>(Catalog.EMPTY);
+Consumer<RecordCursor> visitor = record -> {
+Catalog updated = codec.applyRecord(Objects.requireNonNull(result.get()), record);
+result.set(updated);
+versionVisitor.accept(updated);
+};
+return PartitionScanner.scanRange(log, Runnable::run, partition, range, visitor)
+.thenApply(_ -> {
+var _ = codec.checkComplete(range.end());
+return Objects.requireNonNull(result.get());
+})
+.exceptionallyCompose(failure -> isDataMissing(failure)
+ ? log.listOffsets(partition.topic()).thenCompose(offsets -> offsets.getFirst().start() > range.start()
+   ? replayRange(log, partition, offsets.getFirst(), versionVisitor) : CompletableFuture.failedFuture(failure))
+ : CompletableFuture.failedFuture(failure));
+}
 
-    private static Catalog applyTransaction(Catalog current, Transaction transaction) {
-        if (transaction.version() > current.version() + 1) {
-            throw new QueryException(
-                    SqlState.DATA_CORRUPTED,
-                    "the catalog topic has lost records: version %d follows version %d"
-                            .formatted(transaction.version(), current.version()));
-        }
-        return transaction.version() > current.version() ? current.apply(transaction.changes()) : current;
-    }
+private static boolean isDataMissing(Throwable failure) {
+return Scope.unwrapFailure(failure) instanceof LogException cause && cause.getReason() == LogException.Reason.DATA_MISSING;
+}
 }

@@ -30,7 +30,7 @@ public record StreamEntry(
         List<ReplayMark> marks)
         implements CatalogChange {
 
-    private record Location(int partition, long offset) {}
+    
 
     /** Creates an entry with the default timing and without marks. */
     public StreamEntry(
@@ -93,33 +93,19 @@ public record StreamEntry(
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points) {
-        List<SourcePoint> all = retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
+        List<SourcePoint> all = StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
         return new StreamEntry(table, timing, topicId, partitionCount, all, committedSideOutputs, marks);
     }
 
     /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
     StreamEntry withMark(ReplayMark mark, List<Long> startOffsets) {
-        Predicate<SourcePoint> expired = point -> point.offset() < startOffsets.get(point.partition());
-        Predicate<SourcePoint> needed = point -> point.offset() > startOffsets.get(point.partition());
-        long oldestNanos = marks.stream()
-                .filter(each -> each.points().stream().noneMatch(needed))
-                .mapToLong(ReplayMark::timeNanos)
-                .reduce(Long.MIN_VALUE, Math::max);
-        List<ReplayMark> newMarks = Stream.concat(
-                        marks.stream().filter(each -> each.timeNanos() >= oldestNanos), Stream.of(mark))
-                .toList();
-        List<SourcePoint> newAdvances =
-                retainHighest(advances.stream(), point -> expired.test(point) ? 0 : point.offset());
-        return new StreamEntry(table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
-    }
-
-    private static List<SourcePoint> retainHighest(
-            Stream<SourcePoint> points, ToLongFunction<SourcePoint> groupOffset) {
-        Map<Location, SourcePoint> highest = new LinkedHashMap<>();
-        points.forEachOrdered(point -> highest.merge(
-                new Location(point.partition(), groupOffset.applyAsLong(point)),
-                point,
-                (earlier, later) -> later.watermarkNanos() > earlier.watermarkNanos() ? later : earlier));
-        return List.copyOf(highest.values());
-    }
+        List<ReplayMark> newMarks = Stream.concat(StreamHistory.pruneMarks(marks, startOffsets).stream(), Stream.of(mark)).toList();
+List<SourcePoint> collapsed = marks.reversed().stream()
+ .filter(previous -> previous.dataflowId() == mark.dataflowId())
+ .findFirst()
+ .map(previous -> StreamHistory.collapseAdvances(advances, previous, mark))
+ .orElse(advances);
+List<SourcePoint> newAdvances = StreamHistory.retainHighest(collapsed.stream(), point -> point.offset() < startOffsets.get(point.partition()) ? 0 : point.offset());
+return new StreamEntry(table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
+}
 }

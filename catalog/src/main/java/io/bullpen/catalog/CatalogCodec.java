@@ -1,0 +1,133 @@
+package io.bullpen.catalog;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import java.time.Duration;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.plan.logical.LogicalNode;
+import org.jspecify.annotations.Nullable;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.data.QueryException;
+import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.data.SqlState;
+
+/**
+ * Encodes the records of the catalog partition, and decodes one pass over them. A transaction's key is its version. A
+ * {@link CatalogChange.TakeSnapshot} is followed by the whole catalog, which only a reader that has missed deleted
+ * records decodes.
+ */
+final class CatalogCodec {
+    private static final Json JSON = new Json(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
+    private static final String SNAPSHOT_KEY = "snapshot";
+    private static final long MIN_SNAPSHOT_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long NO_OFFSET = -1;
+
+    private ByteWriter partialValue = new ByteWriter();
+    private long lastTransactionOffset = NO_OFFSET;
+
+    /** The offsets that must contain a snapshot, while this reader lacks the records before them. */
+    private @Nullable OffsetRange snapshotSearch;
+
+    private long truncationOffset;
+    private long snapshotBytes;
+    private long transactionBytes;
+    private long firstTransactionMillis;
+
+    /** Encodes {@code transaction}, which follows {@code previous}. */
+    static RecordChunk encodeTransaction(LogPartition partition, CatalogLog.Transaction transaction, Catalog previous) {
+        RecordChunk chunk = StoredFormat.CATALOG.encodeRecords(
+                partition, Long.toString(transaction.version()), JSON.encodeValue(transaction));
+        if (!transaction.changes().equals(List.of(new CatalogChange.TakeSnapshot()))) {
+            return chunk;
+        }
+        RecordChunk snapshot = StoredFormat.CATALOG.encodeRecords(
+                partition, SNAPSHOT_KEY, JSON.encodeValue(previous.apply(transaction.changes())));
+        ByteWriter records = new ByteWriter();
+        for (ByteSlice part : List.of(chunk.records(), snapshot.records())) {
+            records.writeBytes(part.array(), part.offset(), part.length());
+        }
+        return new RecordChunk(partition, records.toSlice());
+    }
+
+    /** Continues at the start of {@code retained}, after records that were deleted unread. */
+    void skipToSnapshot(OffsetRange retained) {
+        snapshotSearch = retained;
+        lastTransactionOffset = NO_OFFSET;
+        partialValue.setLength(0);
+    }
+
+    /** Returns true if the catalog reflects all records below {@code nextOffset}, and fails if it never can. */
+    boolean checkComplete(long nextOffset) {
+        if (snapshotSearch != null && nextOffset >= snapshotSearch.end()) {
+            throw refuseTopic("no snapshot follows its first offset, " + snapshotSearch.start());
+        }
+        return snapshotSearch == null;
+    }
+
+    /** Returns the catalog after {@code record}. {@code current} may already include it. */
+    Catalog applyRecord(Catalog current, RecordCursor record) {
+        ByteSlice key = record.getKey();
+        return key != null && key.decodeUtf8().equals(SNAPSHOT_KEY)
+                ? applySnapshotRecord(current, record)
+                : applyTransactionRecord(current, record);
+    }
+
+    /** A snapshot waits for as many bytes of transactions as the last one had, so snapshots at most double the writes. */
+    boolean isSnapshotDue(long epochMillis) {
+        return transactionBytes > snapshotBytes && epochMillis - firstTransactionMillis >= MIN_SNAPSHOT_INTERVAL_MILLIS;
+    }
+
+    long getTruncationOffset() {
+        return truncationOffset;
+    }
+
+    static Catalog applyTransaction(Catalog current, CatalogLog.Transaction transaction) {
+        if (transaction.version() > current.version() + 1) {
+            throw refuseTopic("version %d follows version %d".formatted(transaction.version(), current.version()));
+        }
+        return transaction.version() > current.version() ? current.apply(transaction.changes()) : current;
+    }
+
+    private Catalog applyTransactionRecord(Catalog current, RecordCursor record) {
+        lastTransactionOffset = record.getOffset();
+        if (transactionBytes == 0) {
+            firstTransactionMillis = record.getTimestampMillis();
+        }
+        transactionBytes += record.getValueLength();
+        return snapshotSearch == null && StoredFormat.CATALOG.decodeRecord(record, partialValue)
+                ? applyTransaction(current, takeValue(CatalogLog.Transaction.class))
+                : current;
+    }
+
+    private Catalog applySnapshotRecord(Catalog current, RecordCursor record) {
+        // After a crash, a broker's first offset can fall back to the start of a segment, inside an older snapshot.
+        if (lastTransactionOffset == NO_OFFSET) {
+            return current;
+        }
+        if (truncationOffset < lastTransactionOffset) {
+            truncationOffset = lastTransactionOffset;
+            snapshotBytes = 0;
+            transactionBytes = 0;
+        }
+        snapshotBytes += record.getValueLength();
+        if (snapshotSearch == null || !StoredFormat.CATALOG.decodeRecord(record, partialValue)) {
+            return current;
+        }
+        snapshotSearch = null;
+        Catalog snapshot = takeValue(Catalog.class);
+        return snapshot.version() > current.version() ? snapshot : current;
+    }
+
+    private <T> T takeValue(Class<T> type) {
+        ByteSlice value = partialValue.toSlice();
+        partialValue = new ByteWriter();
+        return JSON.decodeValue(value, type);
+    }
+
+    private static QueryException refuseTopic(String evidence) {
+        return new QueryException(SqlState.DATA_CORRUPTED, "the catalog topic has lost records: " + evidence);
+    }
+}
