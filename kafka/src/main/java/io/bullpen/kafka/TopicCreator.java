@@ -1,5 +1,8 @@
 package io.bullpen.kafka;
 
+import io.bullpen.kafka.client.BrokerCall;
+
+import org.apache.kafka.common.requests.MetadataRequest;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.ClientSession;
@@ -115,11 +118,13 @@ final class TopicCreator {
     private List<LogPartition> checkPropagation(List<String> topics) {
         MetadataCache metadata = session.getMetadata();
         Set<LogPartition> partitions = new LinkedHashSet<>();
-        for (Node broker :
-                metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).brokers()) {
-            MetadataResponse response = metadata.fetchMetadata(broker, topics);
+        List<BrokerCall> calls = metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).brokers().stream()
+.map(broker -> new BrokerCall(broker, MetadataRequest.Builder.forTopicNames(topics, false))).toList();
+session.getClient().executeCalls(calls);
+for (BrokerCall call : calls) {
+MetadataResponse response = call.getResponse(MetadataResponse.class);
             if (!response.errors().isEmpty()) {
-                throw new LeaderNotAvailableException("broker %d reports %s".formatted(broker.id(), response.errors()));
+                throw new LeaderNotAvailableException("a broker reports " + response.errors());
             }
             for (var topic : response.topicMetadata()) {
                 topic.partitionMetadata()

@@ -26,8 +26,12 @@ public record PlanningContext(
     }
 
     PlanningContext addQuery(StandingQuery query) {
-        return withRunning(Stream.concat(running.stream(), Stream.of(query)).toList());
-    }
+        return addQueries(List.of(query));
+}
+
+public PlanningContext addQueries(List<StandingQuery> queries) {
+return withRunning(Stream.concat(running.stream(), queries.stream()).toList());
+}
 
     PlanningContext removeQuery(int queryId) {
         return withRunning(

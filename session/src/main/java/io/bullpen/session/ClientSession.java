@@ -41,10 +41,9 @@ final class ClientSession implements SqlSession {
 
     @Override
     public List<Command> parseCommands(String sql) {
-        return SqlScript.splitStatements(sql).stream()
-                .map(StatementParser::parseStatement)
-                .<Command>map(statement -> () -> prepareExecution(statement))
-                .toList();
+        List<Statement> statements = SqlScript.splitStatements(sql).stream().map(StatementParser::parseStatement).toList();
+CreationBatcher batcher = new CreationBatcher(statements, writes);
+return statements.stream().<Command>map(statement -> () -> prepareExecution(statement, batcher)).toList();
     }
 
     @Override
@@ -67,14 +66,14 @@ final class ClientSession implements SqlSession {
         cursors.closeCursor(null);
     }
 
-    private Execution prepareExecution(Statement statement) {
+    private Execution prepareExecution(Statement statement, CreationBatcher batcher) {
         if (!control.isLeader()) {
             throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "this coordinator no longer leads; connect again");
         }
         writes.getUser().checkExists(control.getCatalog());
         return switch (statement) {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
-            case Statement.CreateQuery create -> Execution.withoutRows(() -> writes.createQuery(create));
+            case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
             case Statement.Drop drop -> prepareDrop(drop);
             case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
@@ -88,7 +87,7 @@ final class ClientSession implements SqlSession {
             case Statement.Describe describe -> reads.prepareDescribe(describe);
             case Statement.Explain explain -> planning.prepareExplain(explain);
             case Statement.ExplainQuery explain -> planning.prepareExplain(explain);
-            case Statement.CopyOut copy -> CopyOutput.prepareCopy(prepareExecution(copy.source()), copy.options());
+            case Statement.CopyOut copy -> CopyOutput.prepareCopy(prepareExecution(copy.source(), batcher), copy.options());
             case Statement.SetParameter set ->
                 prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set.name(), set.value()));
             case Statement.Begin _ -> prepareLocal("BEGIN", this::beginBlock);
@@ -97,7 +96,7 @@ final class ClientSession implements SqlSession {
             case Statement.Deallocate deallocate ->
                 Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
             case Statement.Subscribe subscribe -> reads.prepareSubscribe(subscribe);
-            case Statement.DeclareCursor declare -> cursors.prepareDeclare(declare, prepareExecution(declare.source()));
+            case Statement.DeclareCursor declare -> cursors.prepareDeclare(declare, prepareExecution(declare.source(), batcher));
             case Statement.Fetch fetch -> cursors.prepareFetch(fetch);
             case Statement.CloseCursor close -> prepareLocal("CLOSE CURSOR", () -> cursors.closeCursor(close.name()));
             case Statement.Analyze analyze -> planning.prepareAnalyze(analyze);

@@ -65,11 +65,11 @@ final class WriteCommands {
         return new Result.Completion("DROP TABLE");
     }
 
-    Result createQuery(Statement.CreateQuery statement) throws InterruptedException {
-        awaitDroppedQueries(entry -> entry.query().name().equals(statement.name()));
-        awaitChange(notices -> editor.createQuery(statement, user, notices));
-        return new Result.Completion("CREATE QUERY");
-    }
+    /** Executes one or more of the first {@code statements}, and returns their count. */
+int createQueries(List<Statement.CreateQuery> statements) throws InterruptedException {
+awaitDroppedQueries(entry -> entry.query().name().equals(statements.getFirst().name()));
+return awaitChange(notices -> editor.createQueries(statements, user, notices));
+}
 
     Result dropQuery(Statement.Drop statement) throws InterruptedException {
         awaitChange(notices -> editor.dropQuery(statement, user, notices));

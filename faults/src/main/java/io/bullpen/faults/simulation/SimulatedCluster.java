@@ -128,7 +128,7 @@ public final class SimulatedCluster {
         Statement statement = StatementParser.parseStatement(SqlText.of(sql));
         return editCatalog(editor -> switch (statement) {
             case Statement.CreateTable table -> editor.createTable(table, _ -> {});
-            case Statement.CreateQuery query -> editor.createQuery(query, USER, _ -> {});
+            case Statement.CreateQuery query -> editor.createQueries(List.of(query), USER, _ -> {});
             case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
             case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);
             case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});

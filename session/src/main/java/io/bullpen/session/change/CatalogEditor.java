@@ -1,5 +1,7 @@
 package io.bullpen.session.change;
 
+import java.util.List;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
@@ -63,14 +65,14 @@ public final class CatalogEditor {
         });
     }
 
-    public CompletableFuture<Catalog> createQuery(
-            Statement.CreateQuery statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> {
-            if (statement.orReplace()) {
-                user.checkOwner(context.catalog(), statement.name());
-            }
-            return QueryCreation.createQuery(context, statement, user.name(), sampler, this::getTail);
-        });
+    /** Executes one or more of the first {@code statements} and returns their count, or fails and executes none. */
+public CompletableFuture<Integer> createQueries(List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
+return enqueueStatement(notices, context -> {
+if (statements.getFirst().orReplace()) {
+user.checkOwner(context.catalog(), statements.getFirst().name());
+}
+return new QueryCreation(context, user.name(), sampler, this::getTail).createQueries(statements);
+});
     }
 
     public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, SessionUser user, Consumer<String> notices) {

@@ -1,5 +1,7 @@
 package io.bullpen.session.change;
 
+import java.util.function.Supplier;
+
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -25,19 +27,16 @@ final class OutputTopics {
 
     private OutputTopics() {}
 
-    /** Starts to look up the result topic of query {@code name}, and returns the function that creates it. */
-    static Function<QueryDraft, CompletableFuture<Void>> prepareResultTopic(ChangeContext context, String name) {
-        String topic = context.namespace().getResultTopic(name);
-        CompletableFuture<Optional<TopicDescription>> lookup = context.log().describeTopic(topic);
-        return draft -> lookup.thenCompose(existing -> existing.isEmpty()
-                        ? CompletableFuture.allOf()
-                        : deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, name))
-                .thenCompose(_ -> context.log()
-                        .createTopic(
-                                topic,
-                                draft.partitionCount(),
-                                buildConfiguration(draft.options().retentionMillis())));
-    }
+    /** Starts to look up the result topic of query {@code name}, and returns the action that removes an empty one. */
+static Supplier<CompletableFuture<Void>> prepareRemoval(ChangeContext context, String name) {
+String topic = context.namespace().getResultTopic(name);
+CompletableFuture<Optional<TopicDescription>> lookup = context.log().describeTopic(topic);
+return () -> lookup.thenCompose(existing -> existing.isEmpty() ? CompletableFuture.allOf() : deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, name));
+}
+
+static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
+return context.log().createTopic(context.namespace().getResultTopic(draft.name()), draft.partitionCount(), buildConfiguration(draft.options().retentionMillis()));
+}
 
     static CompletableFuture<List<Void>> createSideOutputs(ChangeContext context, String table) {
         return Futures.collectAll(listSideOutputs(context.namespace(), table).stream()

@@ -1,98 +1,136 @@
 package io.bullpen.session.change;
 
+import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.QueryEntry;
-import io.bullpen.catalog.StreamEntry;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
-import io.bullpen.plan.logical.LogicalPlan;
-import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.lookup.CatalogLookup;
-import io.bullpen.session.lookup.PlanningContexts;
 import io.bullpen.session.read.CommittedRows;
-import io.bullpen.session.source.StartPoints;
-import io.bullpen.session.source.StreamSampler;
-import io.bullpen.session.source.StreamTail;
-import io.bullpen.sql.QueryTranslator;
-import io.bullpen.sql.SqlText;
-import io.bullpen.sql.Statement;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.List;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.Objects;
+import java.util.Optional;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.session.lookup.PlanningContexts;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.SqlText;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.session.source.StartPoints;
+import io.bullpen.sql.Statement;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.session.source.StreamSampler;
+import io.bullpen.session.source.StreamTail;
+import java.util.function.Supplier;
 
-/** {@code CREATE QUERY}: creates the result topic and starts the first version. */
+/**
+ * {@code CREATE QUERY}: creates the result topic and starts the first version. Consecutive statements that start on one
+ * stream at one time form a batch, whose topics are created concurrently, and which is one catalog transaction.
+ */
 final class QueryCreation {
-    /** A planned query, whose result topic exists once {@code topicCreation} completes. */
-    private record PendingQuery(QueryDraft draft, CompletableFuture<Void> topicCreation) {}
+    /** Bounds how long other statements wait, and how long running queries wait for the new operators to be built. */
+    private static final int MAX_BATCH_SIZE = 100;
 
-    private QueryCreation() {}
+    private final ChangeContext context;
+    private final String owner;
+    private final StreamSampler sampler;
+    private final Function<StreamEntry, StreamTail> tails;
+    private final List<QueryVersion> versions = new ArrayList<>();
+    private final List<StandingQuery> plannedQueries = new ArrayList<>();
+    private final List<CompletableFuture<Void>> topicCreations = new ArrayList<>();
 
-    static CompletableFuture<Catalog> createQuery(
-            ChangeContext context,
-            Statement.CreateQuery statement,
-            String owner,
-            StreamSampler sampler,
-            Function<StreamEntry, StreamTail> tails) {
-        Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), statement.name());
-        if (existing.isPresent() && statement.ifNotExists()) {
-            return context.skipStatement("query \"%s\" already exists".formatted(statement.name()));
+    QueryCreation(ChangeContext context, String owner, StreamSampler sampler, Function<StreamEntry, StreamTail> tails) {
+        this.context = context;
+        this.owner = owner;
+        this.sampler = sampler;
+        this.tails = tails;
+    }
+
+    /** Executes the first of {@code statements} and those that can join its batch, and returns their count. */
+    CompletableFuture<Integer> createQueries(List<Statement.CreateQuery> statements) {
+        Statement.CreateQuery first = statements.getFirst();
+        Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), first.name());
+        if (existing.isPresent() && first.ifNotExists()) {
+            return context.skipStatement("query \"%s\" already exists".formatted(first.name())).thenApply(_ -> 1);
         }
-        if (existing.isPresent() && statement.orReplace()) {
-            return planQuery(context, statement, sampler, _ -> CompletableFuture.allOf())
-                    .thenCompose(query -> QueryReplacement.replaceQuery(context, existing.get(), query.draft()));
+        if (existing.isPresent() && first.orReplace()) {
+            return replaceQuery(first, existing.get()).thenApply(_ -> 1);
         }
+        CompletableFuture<Boolean> open = tryAddQuery(first);
+        for (Statement.CreateQuery statement : statements.subList(1, Math.min(statements.size(), MAX_BATCH_SIZE))) {
+            // A later statement that fails ends this batch, and reports its error as the first of the next.
+            open = open.thenCompose(added -> added
+                    ? CompletableFuture.completedFuture(statement).thenComposeAsync(this::tryAddQuery, context.executor()).exceptionally(_ -> false)
+                    : CompletableFuture.completedFuture(false));
+        }
+        return open.thenCompose(_ -> startQueries()).thenApply(_ -> versions.size());
+    }
+
+    private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
+        LogicalPlan plan = translateQuery(statement.query());
+        return preparePlanning(plan).thenCompose(planning -> QueryReplacement.replaceQuery(context, existing,
+                QueryDraft.planQuery(statement.name(), statement.query(), statement.options(), plan, planning)));
+    }
+
+    /** Returns false if {@code statement} has another stream or start than the batch. */
+    private CompletableFuture<Boolean> tryAddQuery(Statement.CreateQuery statement) {
         TableChanges.checkNameIsFree(context.catalog(), statement.name());
         QueryRemoval.checkHasEnded(context.catalog(), statement.name());
-        return planQuery(context, statement, sampler, OutputTopics.prepareResultTopic(context, statement.name()))
-                .thenCompose(query -> startFirstVersion(context, query, owner, tails));
+        Supplier<CompletableFuture<Void>> topicRemoval = OutputTopics.prepareRemoval(context, statement.name());
+        LogicalPlan plan = translateQuery(statement.query());
+        if (!versions.stream().allMatch(version -> canShareBatch(version.draft(), statement, plan))) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return preparePlanning(plan).thenCompose(planning -> {
+            QueryDraft provisional = QueryDraft.planOutput(statement.name(), statement.query(), statement.options(), plan, planning);
+            return topicRemoval.get().thenRunAsync(() -> addQuery(provisional, planning), context.executor());
+        }).thenApply(_ -> true);
     }
 
-    /** Compares the strategies while {@code topicCreation} runs, because those are the two slow steps. */
-    private static CompletableFuture<PendingQuery> planQuery(
-            ChangeContext context,
-            Statement.CreateQuery statement,
-            StreamSampler sampler,
-            Function<QueryDraft, CompletableFuture<Void>> topicCreation) {
-        LogicalPlan plan = translateQuery(statement.query(), context.catalog());
+    private static boolean canShareBatch(QueryDraft earlier, Statement.CreateQuery statement, LogicalPlan plan) {
+        return !earlier.name().equals(statement.name())
+                && Objects.equals(earlier.options().startNanos(), statement.options().startNanos())
+                && earlier.plan().findStream().equals(plan.findStream());
+    }
+
+    /** Compares the strategies while the topic is created, because those are the two slow steps. */
+    private void addQuery(QueryDraft provisional, PlanningContext planning) {
+        CompletableFuture<Void> topicCreation = OutputTopics.createResultTopic(context, provisional);
+        QueryDraft draft = provisional.chooseStrategy(planning);
+        topicCreations.add(topicCreation);
+        plannedQueries.add(draft.toQuery(context.catalog().nextId() + versions.size(), Long.MIN_VALUE));
+        versions.add(QueryVersion.createFirst(draft, context.namespace().getResultTopic(draft.name()), owner));
+    }
+
+    private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan) {
         return sampler.ensureSample(context.catalog(), plan.findStream().name())
-                .thenApplyAsync(
-                        _ -> {
-                            PlanningContext planning =
-                                    PlanningContexts.forNewQuery(context.control(), context.catalog(), plan);
-                            QueryDraft provisional = QueryDraft.planOutput(
-                                    statement.name(), statement.query(), statement.options(), plan, planning);
-                            CompletableFuture<Void> topic = topicCreation.apply(provisional);
-                            return new PendingQuery(provisional.chooseStrategy(planning), topic);
-                        },
-                        context.executor());
+                .thenApplyAsync(_ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan).addQueries(plannedQueries), context.executor());
     }
 
-    private static LogicalPlan translateQuery(SqlText query, Catalog catalog) {
+    private LogicalPlan translateQuery(SqlText query) {
         try {
-            return QueryTranslator.translateQuery(query, CatalogLookup.listTables(catalog));
+            return QueryTranslator.translateQuery(query, CatalogLookup.listTables(context.catalog()));
         } catch (QueryException error) {
             if (error.getState() == SqlState.UNDEFINED_TABLE) {
                 // If the name is that of a query, this fails with the reason why its results cannot be read.
-                var _ = QueryTranslator.translateQuery(query, CommittedRows.listRelations(catalog));
+                var _ = QueryTranslator.translateQuery(query, CommittedRows.listRelations(context.catalog()));
             }
             throw error;
         }
     }
 
-    private static CompletableFuture<Catalog> startFirstVersion(
-            ChangeContext context, PendingQuery query, String owner, Function<StreamEntry, StreamTail> tails) {
-        QueryDraft draft = query.draft();
-        String topic = context.namespace().getResultTopic(draft.name());
-        QueryPlacement placement = new QueryPlacement(context, QueryVersion.createFirst(draft, topic, owner));
-        Long startNanos = draft.options().startNanos();
+    private CompletableFuture<Catalog> startQueries() {
+        QueryPlacement placement = new QueryPlacement(context, versions);
+        CompletableFuture<Void> topics = CompletableFuture.allOf(topicCreations.toArray(CompletableFuture<?>[]::new));
+        Long startNanos = versions.getFirst().draft().options().startNanos();
         return startNanos == null
-                ? placement.startAtLatest(tails, query.topicCreation())
-                : query.topicCreation()
-                        .thenCompose(
-                                _ -> placement.startAtTime(startNanos, start -> reportSkippedRecords(context, start)));
+                ? placement.startAtLatest(tails, topics)
+                : topics.thenCompose(_ -> placement.startAtTime(startNanos, this::reportSkippedRecords));
     }
 
-    private static void reportSkippedRecords(ChangeContext context, StartPoints start) {
+    private void reportSkippedRecords(StartPoints start) {
         if (start.skippedCount() > 0) {
             context.notices()
                     .accept(("the query skips the %d oldest offsets, because retention has removed the records"

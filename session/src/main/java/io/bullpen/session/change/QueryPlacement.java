@@ -14,18 +14,18 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Chooses the start time and the dataflow of a new query version, and records it. */
+/** Chooses the start time and the dataflow that new query versions share, and records them. */
 final class QueryPlacement {
     private final ChangeContext context;
     private final StreamEntry stream;
-    private final QueryVersion version;
-    private final int queryId;
+    private final List<QueryVersion> versions;
+private final int firstQueryId;
 
-    QueryPlacement(ChangeContext context, QueryVersion version) {
+    QueryPlacement(ChangeContext context, List<QueryVersion> versions) {
         this.context = context;
-        this.version = version;
-        stream = context.catalog().getStream(version.draft().plan().findStream().name());
-        queryId = context.catalog().nextId();
+        this.versions = versions;
+        stream = context.catalog().getStream(versions.getFirst().draft().plan().findStream().name());
+        firstQueryId =  context.catalog().nextId();
         findPrimary().ifPresent(Dataflows::checkHealthy);
     }
 
@@ -73,20 +73,20 @@ final class QueryPlacement {
     private CompletableFuture<Catalog> joinAtNextCut(DataflowEntry dataflow, long latestNanos) {
         return context.recordAtCut(dataflow.id(), (_, earliestCutNanos) -> {
             long startNanos = Math.max(latestNanos, Math.max(earliestCutNanos, dataflow.startNanos()));
-            return version.listChanges(context, dataflow, CutTimes.roundUpToSecond(startNanos));
+            return QueryVersion.listChanges(versions, context, dataflow, CutTimes.roundUpToSecond(startNanos));
         });
     }
 
     private CompletableFuture<Catalog> continueUnlessRecorded(
             CompletableFuture<Catalog> attempt, Supplier<CompletableFuture<Catalog>> nextAttempt) {
-        return attempt.thenCompose(catalog -> catalog.queries().containsKey(queryId) ? attempt : nextAttempt.get());
+        return attempt.thenCompose(catalog -> catalog.queries().containsKey(firstQueryId) ? attempt : nextAttempt.get());
     }
 
     private CompletableFuture<Catalog> tryJoinAt(DataflowEntry dataflow, long startNanos) {
         return context.recordAtCut(
                 dataflow.id(),
                 (_, earliestCutNanos) -> earliestCutNanos <= startNanos
-                        ? version.listChanges(context, dataflow, startNanos)
+                        ? QueryVersion.listChanges(versions, context, dataflow, startNanos)
                         : List.of());
     }
 
@@ -102,7 +102,7 @@ final class QueryPlacement {
 
     private CompletableFuture<Catalog> startDataflow(long startNanos, List<SourcePoint> points) {
         DataflowEntry dataflow = Dataflows.createDataflow(
-                context.catalog(), queryId + 1, stream.table().name(), startNanos, points);
-        return context.recordChanges(version.listChanges(context, dataflow, startNanos));
+                context.catalog(), firstQueryId + versions.size(), stream.table().name(), startNanos, points);
+        return context.recordChanges(QueryVersion.listChanges(versions, context, dataflow, startNanos));
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.session.change;
 
+import java.util.List;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.QueryException;
@@ -20,9 +22,8 @@ final class QueryReplacement {
                     CutTimes.Replacement cut = CutTimes.planReplacement(old, draft.plan(), earliestCutNanos);
                     // A version whose output would begin at or after the switch has nothing left to do.
                     long endNanos = cut.switchNanos() > old.outputStartNanos() ? cut.switchNanos() : earliestCutNanos;
-                    return QueryVersion.createSuccessor(
-                                    old, draft, cut.switchNanos(), QueryRemoval.endQuery(old, endNanos))
-                            .listChanges(context, CatalogLookup.getDataflow(context.catalog(), old), cut.startNanos());
+                    QueryVersion successor = QueryVersion.createSuccessor(old, draft, cut.switchNanos(), QueryRemoval.endQuery(old, endNanos));
+return QueryVersion.listChanges(List.of(successor), context, CatalogLookup.getDataflow(context.catalog(), old), cut.startNanos());
                 })
                 .thenApply(catalog -> {
                     long cutNanos =

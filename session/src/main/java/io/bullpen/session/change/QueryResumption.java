@@ -1,5 +1,7 @@
 package io.bullpen.session.change;
 
+import java.util.List;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -36,7 +38,7 @@ final class QueryResumption {
                 query.partitionCount());
         long endNanos = Math.max(old.endNanos(), old.outputStartNanos());
         QueryPlacement placement = new QueryPlacement(
-                context, QueryVersion.createSuccessor(old, draft, endNanos, old.withEnd(old.endNanos(), null)));
+                context, List.of(QueryVersion.createSuccessor(old, draft, endNanos, old.withEnd(old.endNanos(), null))));
         if (statement.options().written().containsKey("start")) {
             return placement.startAtLatest(tails, CompletableFuture.allOf());
         }

@@ -49,26 +49,23 @@ record QueryVersion(
                 List.of(ending));
     }
 
-    /** Returns the changes that start this version in {@code dataflow}, which may be new. */
-    List<CatalogChange> listChanges(ChangeContext context, DataflowEntry dataflow, long startNanos) {
-        List<CatalogChange> changes = new ArrayList<>(predecessorChanges);
-        if (!context.catalog().dataflows().containsKey(dataflow.id())) {
-            changes.add(dataflow);
-        }
-        changes.add(new QueryEntry(
-                draft.toQuery(context.catalog().nextId(), startNanos).withCohort(dataflow.getCohort()),
-                dataflow.id(),
-                QueryEntry.NO_END,
-                topic,
-                draft.sql(),
-                owner,
-                options,
-                limits,
-                Math.max(startNanos, predecessorEndNanos),
-                listStartPoints(context, dataflow, startNanos),
-                null));
-        return changes;
-    }
+    /** Returns the changes that start {@code versions}, with consecutive IDs, in {@code dataflow}, which may be new. */
+static List<CatalogChange> listChanges(List<QueryVersion> versions, ChangeContext context, DataflowEntry dataflow, long startNanos) {
+List<CatalogChange> changes = new ArrayList<>();
+versions.forEach(version -> changes.addAll(version.predecessorChanges()));
+if (!context.catalog().dataflows().containsKey(dataflow.id())) {
+changes.add(dataflow);
+}
+List<SourcePoint> startPoints = listStartPoints(context, dataflow, startNanos);
+for (int index = 0; index < versions.size(); index++) {
+changes.add(versions.get(index).toEntry(context.catalog().nextId() + index, dataflow, startNanos, startPoints));
+}
+return changes;
+}
+
+private QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
+return new QueryEntry(draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()), dataflow.id(), QueryEntry.NO_END, topic, draft.sql(), owner, options, limits, Math.max(startNanos, predecessorEndNanos), startPoints, null);
+}
 
     private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {
         if (startNanos == dataflow.startNanos()) {
