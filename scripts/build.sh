@@ -2,6 +2,8 @@
 # shellcheck shell=bash
 
 build_directory=$BULLPEN_HOME/.build
+# shellcheck disable=SC2034 # The scripts that source this file use it.
+jvm_options_directory=$BULLPEN_HOME/cli/src/main/resources/jvm
 
 # Hashes contents rather than modification times, so that a build stays valid when the tree is copied.
 compute_source_hash() (

@@ -83,32 +83,28 @@ require_system_command() {
     DEBIAN_FRONTEND=noninteractive apt-get install --yes -qq --no-install-recommends "$1"
 }
 
-# Prints the JVM options for a command line. A node in the foreground is assumed to have the machine to itself.
-list_java_options() {
-    [[ " $* " != *" --help "* ]] || return 0
-    # The thresholds for metaspace and compiled code would otherwise cause full collections during the warm-up.
-    local collector=(-XX:+ExitOnOutOfMemoryError -XX:+UseParallelGC -XX:+AlwaysPreTouch -XX:MaxTenuringThreshold=1
-        -XX:MetaspaceSize=256m -XX:SweeperThreshold=60)
-    case ${1:-} in
+# Prints the heap options for the command $1. A node in the foreground is assumed to have the machine to itself.
+list_heap_options() {
+    # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size.
+    case $1 in
         worker)
-            # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size.
-            echo "${collector[@]}" -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
+            echo -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
                 "-XX:ErgoHeapSizeLimit=$(($(getconf _NPROCESSORS_ONLN) + 2))g"
             [[ ! -d /sys/kernel/mm/transparent_hugepage ]] || echo -XX:+UseTransparentHugePages
             ;;
-        broker)
-            echo "${collector[@]}" -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=3g
-            ;;
-        coordinator) echo -XX:+ExitOnOutOfMemoryError ;;
+        broker) echo -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=3g ;;
     esac
 }
 
-# Replaces this process by the command-line interface whose jars are in the directory $1.
+# Replaces this process by the command-line interface. The directory $1 has its jars, and $2 its JVM argument files.
 run_bullpen() {
-    local library_directory=$1
-    shift
+    local library_directory=$1 options_directory=$2
+    shift 2
+    local command=${1:-} option_files=("@$options_directory/common.options")
+    [[ " $* " != *" --help "* ]] || command=help
+    [[ ! $command =~ ^(coordinator|worker|broker)$ ]] || option_files+=("@$options_directory/node.options")
+    [[ ! $command =~ ^(worker|broker)$ ]] || option_files+=("@$options_directory/collector.options")
     # shellcheck disable=SC2046,SC2086 # The options are lists of words.
-    exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-        $(list_java_options "$@") ${BULLPEN_JAVA_OPTIONS:-} -Dbullpen.home="$BULLPEN_HOME" \
-        --class-path "$library_directory/*" io.bullpen.cli.BullpenCommand "$@"
+    exec "$JAVA_HOME/bin/java" "${option_files[@]}" $(list_heap_options "$command") ${BULLPEN_JAVA_OPTIONS:-} \
+        -Dbullpen.home="$BULLPEN_HOME" --class-path "$library_directory/*" io.bullpen.cli.BullpenCommand "$@"
 }

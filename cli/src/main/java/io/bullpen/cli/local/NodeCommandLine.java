@@ -1,5 +1,8 @@
 package io.bullpen.cli.local;
 
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.bullpen.cli.CommandException;
 import java.io.IOException;
@@ -25,21 +28,14 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
 
     /** The options in {@code BULLPEN_<ROLE>_JAVA_OPTIONS} come last, so they prevail. */
     List<String> listJavaOptions() {
-        List<String> options = new ArrayList<>(List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-Xmx" + chooseHeapSize()));
+        List<String> options = new ArrayList<>(readOptionFile("common"));
+options.addAll(readOptionFile("node"));
+options.add("-Xmx" + chooseHeapSize());
         if (node.role() == Role.BROKER) {
             options.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
         }
         if (node.role() != Role.COORDINATOR) {
-            // State and requests are large primitive arrays, so even a full collection is short.
-            options.addAll(List.of(
-                    "-XX:+UseParallelGC",
-                    "-XX:MetaspaceSize=256m",
-                    "-XX:SweeperThreshold=60",
-                    "-XX:MaxTenuringThreshold=1"));
+            options.addAll(readOptionFile("collector"));
         }
         if (node.role() != Role.COORDINATOR && topology.pinWorkers()) {
             // A node with cores of its own gets its memory at the start too, so that no step waits for page faults.
@@ -50,7 +46,16 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         return options;
     }
 
-    /** Returns the command that precedes {@code java}. The JVM then sizes its own threads for the pinned cores. */
+    /** Reads one of the argument files that the {@code bullpen} script also passes to {@code java}. */
+private static List<String> readOptionFile(String name) {
+try (InputStream file = Objects.requireNonNull(NodeCommandLine.class.getResourceAsStream("/jvm/" + name + ".options"))) {
+return new String(file.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
+
+/** Returns the command that precedes {@code java}. The JVM then sizes its own threads for the pinned cores. */
     List<String> listLauncher() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int threadCount = topology.resolveThreadCount();

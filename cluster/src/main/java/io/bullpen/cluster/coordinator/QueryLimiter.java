@@ -52,10 +52,12 @@ final class QueryLimiter {
             Catalog catalog = control.getCatalog();
             ClusterStatus status = control.getStatus();
             baselinesByDataflow.keySet().retainAll(catalog.dataflows().keySet());
-            return Futures.collectAll(catalog.dataflows().values().stream()
+            Map<Integer, String> workerViolations = new TreeMap<>();
+status.workers().stream().filter(worker -> worker.state() != ClusterStatus.State.FAILED).forEach(worker -> workerViolations.putAll(WorkerStateLimit.findViolations(worker, catalog)));
+return Futures.collectAll(catalog.dataflows().values().stream()
                     .filter(status::isRunning)
                     .flatMap(dataflow ->
-                            findViolations(catalog.listQueries(dataflow.id()), status.listTasks(dataflow))
+                            findViolations(catalog.listQueries(dataflow.id()), status.listTasks(dataflow), workerViolations)
                                     .entrySet()
                                     .stream()
                                     .map(violation ->
@@ -68,8 +70,9 @@ final class QueryLimiter {
      * Returns reasons by query ID. A shared operator counts for each of its queries, so only the newest query with too
      * much state is suspended. The next is considered once the tasks run without that one.
      */
-    private Map<Integer, String> findViolations(List<QueryEntry> queries, List<TaskStatus> tasks) {
-        Map<Integer, String> violations = findRateViolations(queries, tasks);
+    private Map<Integer, String> findViolations(List<QueryEntry> queries, List<TaskStatus> tasks, Map<Integer, String> workerViolations) {
+Map<Integer, String> violations = findRateViolations(queries, tasks);
+violations.putAll(workerViolations);
         tasks.stream()
                 .flatMap(task -> task.diagnostics().stateViolations().entrySet().stream())
                 .max(Map.Entry.comparingByKey())

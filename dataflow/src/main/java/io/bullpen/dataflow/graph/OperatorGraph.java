@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import io.bullpen.runtime.StatefulOperator;
+
 import io.bullpen.data.ByteSlice;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
@@ -43,7 +47,7 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
-    public ByteSlice writeState(int stage, int chainLength) {
+    public List<ByteSlice> writeState(int stage, int chainLength) {
         return parts.stages().get(stage).writeState(chainLength);
     }
 
@@ -77,8 +81,9 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public Map<Integer, QueryUsage> measureQueries() {
-        Map<Integer, QueryUsage> usage = new TreeMap<>();
-        parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage()));
+        Map<StatefulOperator, Long> queryCounts = parts.pathsByQuery().values().stream().flatMap(path -> path.statefulOperators().stream()).collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+Map<Integer, QueryUsage> usage = new TreeMap<>();
+parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage(queryCounts)));
         return usage;
     }
 

@@ -1,6 +1,8 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.exchange.ExchangeOperator;
+import java.util.Map;
+
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.stateless.LookupJoinOperator;
@@ -33,11 +35,15 @@ record QueryPath(
         };
     }
 
-    TaskGraph.QueryUsage measureUsage() {
-        return new TaskGraph.QueryUsage(
-                statefulOperators.stream()
-                        .mapToLong(StatefulOperator::getRetainedBytes)
-                        .sum(),
+    TaskGraph.QueryUsage measureUsage(Map<StatefulOperator, Long> queryCounts) {
+long stateBytes = 0;
+long stateShareBytes = 0;
+for (StatefulOperator operator : statefulOperators) {
+long operatorBytes = operator.getRetainedBytes();
+stateBytes += operatorBytes;
+stateShareBytes += operatorBytes / queryCounts.getOrDefault(operator, 1L);
+}
+return new TaskGraph.QueryUsage(stateBytes, stateShareBytes,
                 joins.stream()
                         .map(LookupJoinOperator::sampleDroppedRows)
                         .filter(dropped -> dropped.rowCount() > 0)

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ByteWriter;
+
 import io.bullpen.data.ByteSlice;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
@@ -15,8 +17,8 @@ final class Stage {
     private final LongArrayList idleEndNanos = new LongArrayList();
 
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
-    private final StepBuffer stateBuffer = new StepBuffer();
     private final ExchangeGroup exchanges;
+private int largestPieceBytes;
 
     Stage(int taskCount) {
         exchanges = new ExchangeGroup(taskCount);
@@ -59,9 +61,10 @@ final class Stage {
         statefulNodes.add(node);
     }
 
-    ByteSlice writeState(int chainLength) {
-        StateFiles.writeSection(stateBuffer.getWriter(), statefulNodes, chainLength);
-        return stateBuffer.takeBytes();
+    List<ByteSlice> writeState(int chainLength) {
+List<ByteSlice> pieces = StateFiles.writeSection(new ByteWriter(largestPieceBytes + largestPieceBytes / 8), statefulNodes, chainLength);
+largestPieceBytes = pieces.stream().mapToInt(ByteSlice::length).max().orElseThrow();
+return pieces;
     }
 
     /** Returns the exchanges that end this stage and begin the next. */

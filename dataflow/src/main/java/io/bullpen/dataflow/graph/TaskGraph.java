@@ -27,11 +27,11 @@ public interface TaskGraph {
     StageOutput runStage(int stage, Step step, List<ByteSlice> messages);
 
     /**
-     * Returns the state of {@code stage} after a step that is a cut. The states of a checkpoint's stages are
+     * Returns the state of {@code stage} after a step that is a cut, in pieces. The pieces of a checkpoint's stages are
      * concatenated into one state file. An operator writes a snapshot first and then at least once in every
      * {@code chainLength} checkpoints, and deltas otherwise.
      */
-    ByteSlice writeState(int stage, int chainLength);
+    List<ByteSlice> writeState(int stage, int chainLength);
 
     /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, oldest first. */
     void restoreState(List<ByteSlice> stateFiles);
@@ -47,8 +47,12 @@ public interface TaskGraph {
     /** Returns the usage of each query, by query ID. A shared operator counts for each of its queries. */
     Map<Integer, QueryUsage> measureQueries();
 
-    /** The state of a query's operators, and the rows that its inner joins have dropped under the current plan. */
-    record QueryUsage(long stateBytes, List<DroppedRows> droppedRows) {}
+    /**
+ * The state of a query's operators, and the rows that its inner joins have dropped under the current plan.
+ *
+ * @param stateShareBytes as {@code stateBytes}, with each shared operator divided equally among its queries
+ */
+record QueryUsage(long stateBytes, long stateShareBytes, List<DroppedRows> droppedRows) {}
 
     /** The source rows of one step. */
     interface SourceRows {

@@ -1,5 +1,11 @@
 package io.bullpen.dataflow.task;
 
+import java.util.ArrayList;
+import io.bullpen.data.ByteReader;
+import java.util.stream.Collectors;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordChunk;
+
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Json;
 import io.bullpen.catalog.PositionLog;
@@ -43,8 +49,8 @@ public final class CheckpointStore {
     }
 
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
-    CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, ByteSlice state) {
-        return commitFile(Long.toString(step), state)
+    CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, List<ByteSlice> pieces) {
+return commitFile(Long.toString(step), pieces)
                 .thenApplyAsync(
                         file -> {
                             chain.addLast(file);
@@ -58,7 +64,7 @@ public final class CheckpointStore {
 
     /** Stores a list of state files, after this task's own state file is durable. */
     CompletableFuture<Checkpoint.StateFile> writeIndexFile(List<List<Checkpoint.StateFile>> taskStates) {
-        return commitFile("index", JSON.encodeValue(new Index(taskStates)));
+        return commitFile("index", List.of(JSON.encodeValue(new Index(taskStates))));
     }
 
     /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */
@@ -94,12 +100,31 @@ public final class CheckpointStore {
                                 LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
     }
 
-    private CompletableFuture<Checkpoint.StateFile> commitFile(String suffix, ByteSlice contents) {
+    private CompletableFuture<Checkpoint.StateFile> commitFile(String suffix, List<ByteSlice> pieces) {
         String name = context.id().generation() + "." + context.id().index() + "." + suffix;
         LogPartition partition = new LogPartition(topic, context.id().index() % PARTITION_COUNT);
-        long byteCount = contents.length();
-        return writer.commit(List.of(StoredFormat.CHECKPOINT.encodeRecords(partition, name, contents)))
-                .thenApply(offsets -> new Checkpoint.StateFile(
-                        name, partition.index(), Objects.requireNonNull(offsets.get(partition)), byteCount));
-    }
+
+        long byteCount = pieces.stream().mapToLong(ByteSlice::length).sum();
+return commitPieces(partition, name, pieces.stream().map(ByteReader::new).collect(Collectors.toCollection(ArrayDeque::new)))
+.thenApply(offsets -> new Checkpoint.StateFile(name, partition.index(), offsets, byteCount));
 }
+
+/** A transaction copies its bytes twice, so a large file takes several. A piece is garbage once it is written. */
+private CompletableFuture<OffsetRange> commitPieces(LogPartition partition, String name, Deque<ByteReader> pieces) {
+List<RecordChunk> chunks = new ArrayList<>();
+long freeBytes = context.getSettings().maxStepBytes();
+while (freeBytes > 0 && !pieces.isEmpty()) {
+ByteReader piece = pieces.getFirst();
+ByteSlice bytes = piece.readBytes((int) Math.min(freeBytes, piece.getRemaining()));
+chunks.add(StoredFormat.CHECKPOINT.encodeRecords(partition, name, bytes));
+freeBytes -= bytes.length();
+if (piece.getRemaining() == 0) {
+pieces.removeFirst();
+}
+}
+CompletableFuture<OffsetRange> head = writer.commit(chunks).thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
+return pieces.isEmpty() ? head : head.thenComposeAsync(first -> commitPieces(partition, name, pieces).thenApply(rest -> new OffsetRange(first.start(), rest.end())), context.scope());
+}
+
+    
+    }

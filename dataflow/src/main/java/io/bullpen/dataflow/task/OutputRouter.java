@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.task;
 
+import java.util.stream.IntStream;
+import io.bullpen.plan.physical.StandingQuery;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
@@ -16,6 +19,10 @@ import java.util.Objects;
 final class OutputRouter {
     private final TaskContext context;
     private final OutputPositions committed;
+
+/** The writer of each output, from the error output on. Deriving one walks the query's plan. */
+private final Map<Integer, int[]> writersByQuery = new HashMap<>();
+
 
     OutputRouter(TaskContext context) {
         this.context = context;
@@ -38,16 +45,23 @@ final class OutputRouter {
 
     private Map<Integer, List<TaskGraph.OutputChunk>> groupByWriter(
             List<TaskGraph.OutputChunk> chunks, Position end, Catalog catalog) {
-        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
+        if (writersByQuery.size() > catalog.queries().size()) {
+writersByQuery.keySet().retainAll(catalog.queries().keySet());
+}
+Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
         for (TaskGraph.OutputChunk chunk : chunks) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             // No step spans a committed position or an output start, so a step is written whole or not at all.
             if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))
                     && end.isAbove(Position.atTime(entry.outputStartNanos()))) {
-                int writer = entry.query().getWriterTask(chunk.output(), context.getTaskCount());
+                int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
                 chunksByWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(chunk);
             }
         }
         return chunksByWriter;
     }
+
+private int[] getWriters(StandingQuery query) {
+return writersByQuery.computeIfAbsent(query.id(), _ -> IntStream.range(StandingQuery.ERROR_OUTPUT, query.partitionCount()).map(output -> query.getWriterTask(output, context.getTaskCount())).toArray());
+}
 }

@@ -18,7 +18,7 @@ final class PendingStep {
     private final TaskMessage.StepStart announcement;
     private final Step interval;
     private final List<Parcel> receivedOutput = new ArrayList<>();
-    private final ByteWriter state = new ByteWriter(0);
+    private final List<ByteSlice> statePieces = new ArrayList<>();
     private List<SourcePoint> replayPoints = List.of();
 
     /** The input of the next stage by sender, or null until it has arrived. Stage 0 needs none. */
@@ -74,9 +74,9 @@ final class PendingStep {
                 .toList();
     }
 
-    void addState(ByteSlice stageState) {
-        state.writeBytes(stageState.array(), stageState.offset(), stageState.length());
-    }
+    void addState(List<ByteSlice> pieces) {
+statePieces.addAll(pieces);
+}
 
     void finishStage(long stageBytes) {
         sentBytes += stageBytes;
@@ -84,9 +84,9 @@ final class PendingStep {
         nextStage++;
     }
 
-    ByteSlice getState() {
-        return state.toSlice();
-    }
+    List<ByteSlice> getState() {
+return statePieces;
+}
 
     long getByteCount() {
         return Math.max(sentBytes, receivedBytes);

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.task;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.runtime.stateless.DroppedRows;
@@ -9,17 +12,20 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * What one task has observed about individual queries. Both maps are by query ID, and normally empty.
+ * What one task has observed about individual queries. The maps are by query ID, and normally empty.
  *
  * @param stateViolations for each query whose state exceeds its limit, the reason to suspend it
+ * @param largestStateShares the bytes of the queries with the most state, once the task has an eighth of its limit
  */
-public record QueryDiagnostics(Map<Integer, String> stateViolations, Map<Integer, List<DroppedRows>> droppedRows) {
-    public static final QueryDiagnostics EMPTY = new QueryDiagnostics(Map.of(), Map.of());
+public record QueryDiagnostics(Map<Integer, String> stateViolations, Map<Integer, Long> largestStateShares, Map<Integer, List<DroppedRows>> droppedRows) {
+    public static final QueryDiagnostics EMPTY = new QueryDiagnostics(Map.of(), Map.of(), Map.of());
+private static final int MAX_SHARE_COUNT = 64;
 
     static QueryDiagnostics inspectGraph(TaskGraph graph, Catalog catalog, long defaultMaxStateBytes) {
         Map<Integer, String> stateViolations = new TreeMap<>();
         Map<Integer, List<DroppedRows>> droppedRows = new TreeMap<>();
-        graph.measureQueries().forEach((queryId, usage) -> {
+        Map<Integer, TaskGraph.QueryUsage> usageByQuery = graph.measureQueries();
+usageByQuery.forEach((queryId, usage) -> {
             long limitBytes = Optional.ofNullable(catalog.queries().get(queryId))
                     .map(entry -> entry.limits().maxStateBytes())
                     .orElse(defaultMaxStateBytes);
@@ -33,6 +39,18 @@ public record QueryDiagnostics(Map<Integer, String> stateViolations, Map<Integer
                 droppedRows.put(queryId, usage.droppedRows());
             }
         });
-        return new QueryDiagnostics(stateViolations, droppedRows);
-    }
+        return new QueryDiagnostics(stateViolations, selectLargestShares(usageByQuery, defaultMaxStateBytes / 8), droppedRows);
+}
+
+private static Map<Integer, Long> selectLargestShares(Map<Integer, TaskGraph.QueryUsage> usageByQuery, long minTotalBytes) {
+if (usageByQuery.values().stream().mapToLong(TaskGraph.QueryUsage::stateShareBytes).sum() < minTotalBytes) {
+return Map.of();
+}
+return usageByQuery.entrySet().stream()
+.map(entry -> Map.entry(entry.getKey(), entry.getValue().stateShareBytes()))
+.filter(share -> share.getValue() > 0)
+.sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+.limit(MAX_SHARE_COUNT)
+.collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+}
 }

@@ -30,6 +30,7 @@ final class Sequencer {
 
     private final NavigableSet<Position> committedPositions = new TreeSet<>();
     private final RowBudget rowBudget;
+private final SpanBudget spanBudget;
     private NavigableSet<Long> cutTimes = new TreeSet<>();
     private boolean requiresWholeTimestamps;
     private CheckpointSchedule checkpointSchedule = new CheckpointSchedule(List.of());
@@ -56,6 +57,7 @@ final class Sequencer {
         this.checkpoints = checkpoints;
         intervalMillis = context.getStepIntervalMillis();
         rowBudget = new RowBudget(context.getSettings());
+spanBudget = new SpanBudget(context.getSettings().maxStepBytes());
         lastEnd = context.getCheckpoint().position();
         nextStepMillis = context.scope().getElapsedMillis();
         committedPositions.addAll(context.generation().recovery().outputs().positions());
@@ -76,6 +78,7 @@ final class Sequencer {
                 .flatMap(entry -> entry.query().plan().listNodes().stream())
                 .toList();
         checkpointSchedule = CheckpointSchedule.forNodes(nodes);
+spanBudget.setPlan(nodes);
         requiresWholeTimestamps = nodes.stream()
                 .anyMatch(node -> node instanceof LogicalNode.Over over
                         && over.calls().stream().anyMatch(call -> call.frame().unit() == Frame.Unit.RANGE));
@@ -86,6 +89,7 @@ final class Sequencer {
     void onProgress(TaskMessage.Progress combined) {
         progress = combined;
         rowBudget.observeStep(combined.creditedStep(), combined.stepBytes());
+spanBudget.observeStep(combined.creditedStep(), combined.stepBytes());
         tryStartStep();
     }
 
@@ -143,7 +147,7 @@ final class Sequencer {
         Position cut =
                 Position.atTime(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE));
         // A merge is a cut of the primary alone. If its source passed it, both would commit the rows above it.
-        Position boundary = Position.min(cut, stop);
+        Position boundary = Position.min(Position.min(cut, stop), spanBudget.findLatestEnd(lastEnd));
         return Position.min(boundary, Objects.requireNonNullElse(committedPositions.higher(lastEnd), boundary));
     }
 
@@ -187,6 +191,7 @@ final class Sequencer {
             checkpointRequested = false;
         }
         lastStep++;
+spanBudget.startStep(lastStep, lastEnd, end);
         lastEnd = end;
         int nextRowBudget = Math.ceilDiv(
                 rowBudget.startStep(lastStep, full), context.dataflow().primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);

@@ -181,9 +181,9 @@ final class StepRunner {
         }
     }
 
-    private ByteSlice writeState(int stage) {
+    private List<ByteSlice> writeState(int stage) {
         long startMillis = context.scope().getElapsedMillis();
-        ByteSlice state = getGraph().writeState(stage, context.getSettings().chainLength());
+        List<ByteSlice> state = getGraph().writeState(stage, context.getSettings().chainLength());
         context.metrics()
                 .merge(TaskMetric.MAX_SNAPSHOT_MILLIS, context.scope().getElapsedMillis() - startMillis, Math::max);
         return state;

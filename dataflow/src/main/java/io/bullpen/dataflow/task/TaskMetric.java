@@ -31,7 +31,9 @@ public enum TaskMetric {
     /** Gauge: output that waits for a commit. */
     UNCOMMITTED_BYTES,
     /** Gauge: operator state. */
-    STATE_BYTES;
+    STATE_BYTES,
+/** Gauge: one thread's share of the state that its worker may hold. */
+STATE_LIMIT_BYTES;
 
     public boolean isGauge() {
         return compareTo(LAST_COMMIT_MILLIS) >= 0;

@@ -10,7 +10,7 @@ import java.nio.file.Path;
  * @param maxStepRows the rows that one reader releases in a step, approximately
  * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
  * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
- * @param maxQueryStateBytes the default of a query's {@code 'max-state'}
+ * @param maxQueryStateBytes the default of a query's {@code 'max-state'}, and a thread's share of the limit of its worker
  * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
  * @param chainLength the number of checkpoints over which all operators write a full snapshot
  * @param maxSingleRowTasks the most tasks that exchange rows without relays; it must be the same on every worker
@@ -38,7 +38,7 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
-                heapBytes / 2,
+                heapBytes * 2 / 5,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
                 DEFAULT_CHAIN_LENGTH,
                 32,

@@ -34,11 +34,11 @@ final class DuckDbOracle implements AutoCloseable {
 
     /**
      * DuckDB divides decimals as doubles, so exact quotients are computed from integers. Its rewrite of a long IN list to
-     * a join can fail with an internal error.
+     * a join can fail with an internal error, and so can pushing {@code POSITION(...) = 0} into a left join.
      */
     private static final String SETUP = """
             SET threads = 1;
-            SET disabled_optimizers = 'in_clause';
+            SET disabled_optimizers = 'in_clause,filter_pushdown';
             SET autoinstall_known_extensions = false;
             CREATE MACRO to_millionths(x) AS CAST(CAST(x AS DECIMAL(28, 6)) * 1000000 AS HUGEINT);
             CREATE MACRO round_quotient(a, b) AS sign(a) * sign(b) * ((2 * abs(a) + abs(b)) // (2 * abs(b)));

@@ -43,7 +43,7 @@ class StateFilesTest {
         List<ByteSlice> files = new ArrayList<>();
         List<Long> snapshotCounts = new ArrayList<>();
         for (int checkpoint = 0; checkpoint < 7; checkpoint++) {
-            files.add(graph.writeState(1, CHAIN_LENGTH));
+            files.add(graph.writeState(1, CHAIN_LENGTH).getFirst());
             var chains = StateFiles.readChains(files.subList(Math.max(0, files.size() - CHAIN_LENGTH), files.size()));
             snapshotCounts.add(
                     chains.values().stream().filter(chain -> chain.size() == 1).count());
@@ -54,13 +54,13 @@ class StateFilesTest {
     @Test
     void rejectsDeltasWithoutASnapshot() {
         graph.writeState(1, CHAIN_LENGTH);
-        List<ByteSlice> files = List.of(graph.writeState(1, CHAIN_LENGTH));
+        List<ByteSlice> files = List.of(graph.writeState(1, CHAIN_LENGTH).getFirst());
         assertThatThrownBy(() -> graph.restoreState(files)).hasMessageContaining("has no snapshot");
     }
 
     @Test
     void rejectsAnUnknownVersion() {
-        ByteSlice file = graph.writeState(1, CHAIN_LENGTH);
+        ByteSlice file = graph.writeState(1, CHAIN_LENGTH).getFirst();
         ByteWriter.putVarint(file.array(), file.offset(), 9);
         assertThatThrownBy(() -> graph.restoreState(List.of(file))).hasMessageContaining("version 9");
     }

@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.session.rows.RowEdit;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
@@ -24,10 +26,9 @@ class CatalogCompactionTest extends ClusterFixture {
     void nodesContinueFromTheSnapshotOfAnIdleStream() {
         startCluster("2 s");
         execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, label VARCHAR)");
-        for (int row = 0; row < 10; row++) {
-            // The snapshot needs several records.
-            execute("INSERT INTO names VALUES ('k%d', '%s')".formatted(row, "x".repeat(60_000)));
-        }
+        // The snapshot needs several records.
+RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", "x".repeat(600_000))));
+simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, _ -> {})));
         cluster.startCoordinator("standby");
         runFeed(3000);
         cluster.getProcess("standby").pause(Duration.ofMinutes(63).toMillis());

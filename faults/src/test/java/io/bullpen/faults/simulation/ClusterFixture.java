@@ -29,12 +29,19 @@ abstract class ClusterFixture {
             "SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events";
 
     final Simulator simulator = new Simulator(1);
-    final SimulatedCluster cluster = new SimulatedCluster(
-            simulator,
-            TaskSettings.forHeap(1 << 28, Path.of(System.getProperty("java.io.tmpdir")))
-                    .withIntervals(100, 1000));
-    final SimulatedLog log = cluster.getLog();
-    final LogService client = log.connect(new SimulatedProcess(simulator));
+    final SimulatedCluster cluster;
+final SimulatedLog log;
+final LogService client;
+
+ClusterFixture() {
+this(1 << 28);
+}
+
+ClusterFixture(long taskHeapBytes) {
+cluster = new SimulatedCluster(simulator, TaskSettings.forHeap(taskHeapBytes, Path.of(System.getProperty("java.io.tmpdir"))).withIntervals(100, 1000));
+log = cluster.getLog();
+client = log.connect(new SimulatedProcess(simulator));
+}
 
     void startCluster(String idleTimeout) {
         startClusterWithoutQuery(idleTimeout);
@@ -57,8 +64,12 @@ abstract class ClusterFixture {
     }
 
     void appendEvent(int partition, long ageMillis) {
+appendEvent(partition, "k" + partition, ageMillis);
+}
+
+void appendEvent(int partition, String name, long ageMillis) {
         String row =
-                "{\"name\":\"k%d\",\"event_time\":%d}".formatted(partition, simulator.getEpochMillis() - ageMillis);
+                "{\"name\":\"%s\",\"event_time\":%d}".formatted(name, simulator.getEpochMillis() - ageMillis);
         log.appendRecord(new LogPartition("events", partition), null, ByteSlice.ofUtf8(row), Map.of());
     }
 

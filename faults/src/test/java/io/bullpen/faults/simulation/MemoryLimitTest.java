@@ -1,0 +1,73 @@
+package io.bullpen.faults.simulation;
+
+import java.util.List;
+import java.util.Objects;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.catalog.QueryEntry;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Runs with a heap of 20 MiB per task, which allows 8 MiB of state and 1 MiB per step. */
+class MemoryLimitTest extends ClusterFixture {
+    MemoryLimitTest() {
+        super(20 << 20);
+    }
+
+    @Test
+    void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() {
+        startClusterWithoutQuery("off");
+        for (String name : List.of("a", "b", "c", "d", "e", "f")) {
+            execute("CREATE QUERY %s AS SELECT COUNT(*) OVER (PARTITION BY name || '%s' ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events".formatted(name, name));
+        }
+        execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
+        appendKeys(3000, 1000);
+        runFeed(10_000);
+
+        assertThat(getCatalog().queries().values().stream().map(QueryEntry::suspension).filter(Objects::nonNull))
+                .hasSizeBetween(1, 3)
+                .allMatch(reason -> reason.endsWith("add workers or heap"));
+        assertThat(getProgress("small").formatState()).isEqualTo("running");
+
+        // Each state file has needed several transactions.
+        cluster.getProcess("worker").kill();
+        cluster.restartNode("worker");
+        appendKeys(3000, 1000);
+        runFeed(10_000);
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.small")).isGreaterThan(190);
+    }
+
+    @Test
+    void spreadsTheWindowsOfAWatermarkJumpOverSteps() {
+        startClusterWithoutQuery("off");
+        execute("""
+                CREATE QUERY counts AS SELECT name, window_end, COUNT(*) AS row_count
+                FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '5' MINUTE))
+                GROUP BY name, window_start, window_end""");
+        runFeed(2000);
+        appendKeys(50, 1000);
+        runFeed(1000);
+        long rowCount = countCommittedRows();
+
+        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2100-01-01 00:00:00' FORCE");
+
+        // A row has about 2 KB. Without a limit, one commit has at least half of the 15,000.
+        for (int elapsedMillis = 0; elapsedMillis < 5000; elapsedMillis++) {
+            simulator.runFor(1);
+            assertThat(countCommittedRows() - rowCount).isLessThan(4000);
+            rowCount = countCommittedRows();
+        }
+        assertThat(rowCount).isGreaterThan(15_000);
+        assertOutputEqualsReference();
+    }
+
+    private long countCommittedRows() {
+        return log.listOffsets("bullpen.results.counts").stream().mapToLong(OffsetRange::end).sum();
+    }
+
+    private void appendKeys(int keyCount, int keyLength) {
+        for (int key = 0; key < keyCount; key++) {
+            appendEvent(key % 2, key + "x".repeat(keyLength), 0);
+        }
+    }
+}
