@@ -36,6 +36,8 @@ class QueryErrorTest {
             SELECT i FROM events WHERE b AND ^t > 'noon' | 22P02 | 'noon'
             SELECT ^NOW() FROM events | 42883 | event-time column
             SELECT ^SUM(i) FROM events | 0A000 | TUMBLE
+            SELECT ^ABS(DISTINCT i) FROM events | 0A000 | only to aggregates
+            SELECT ^COUNT(e.*) OVER (ORDER BY t) FROM events e | 0A000 | name a column
             SELECT s FROM events ^GROUP BY s | 0A000 | TUMBLE
             SELECT ^i FROM WINDOWS GROUP BY window_end | 42803 | add it to GROUP BY
             SELECT SUM(^MAX(i)) FROM WINDOWS GROUP BY window_end | 42803 | subquery
