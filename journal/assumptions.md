@@ -79,3 +79,23 @@ to detect that.
 
 Two differences remain: Parse and Bind replace an object of the same name without an error, and ReadyForQuery never
 reports a failed transaction, because statements commit one by one.
+
+## Calcite
+
+Bullpen uses Calcite's parser without its validator. The risk is syntax that the parser accepts and the binder ignores,
+which would give an answer to a different question. The fields of the node classes that the binder reads, and the switches
+of `SqlConformanceEnum.LENIENT`, were listed from the sources of calcite-core 1.42.0. Then 60 queries with such
+syntax were translated; 51 were refused, and none with an internal error.
+
+| assumption | result |
+| --- | --- |
+| `SqlWindow.exclude` and `allowPartial` are never set. | Holds: `EXCLUDE` and `DISALLOW PARTIAL` are refused. |
+| `SqlSelect` has no other clause that matters. | Holds: `STREAM`, `BY`, `GROUP BY DISTINCT` and a nested `LIMIT` are refused. A hint has no effect. |
+| Of the ten `JoinType`s, only `INNER` and `LEFT` pass. | Holds, also for `ASOF`, whose node has a second condition. |
+| `SqlWithItem.recursive` and `SqlIdentifier.collation` are never set. | Holds: both are refused. |
+| `parseQuery` reads to the end of the text, and wraps every `Throwable`, including a stack overflow. | Holds: `SqlParser.parseQuery`. |
+| `equalsDeep` distinguishes `COUNT(DISTINCT x)` from `COUNT(x)`, for `ORDER BY`. | Holds: `SqlCall.equalsDeep`. |
+| A star argument is `*`. | **Wrong.** `COUNT(s.*)` counted every row, where PostgreSQL omits the unmatched rows of a left join. Now refused. |
+| Only an aggregate has a quantifier. | **Wrong.** `ABS(DISTINCT x)` was accepted. Now refused. |
+
+Two harmless forms remain: `COUNT()` means `COUNT(*)`, and the schema of a function name is ignored.

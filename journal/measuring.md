@@ -37,7 +37,8 @@ filters. Long runs now sample one query per two cores.
 - Every generator thread simulates all prices, so threads help less than linearly: 8 wrote 6.4 million events/s including
   start-up, and 16 about 10.7 million.
 - `firehose.sql` had 406 MB of state in one of two tasks early in a run, and a worker with a 2.5 GB heap ran out of memory.
-  With the default 6 GB for four threads, it was still writing the results of 6 million events after 64 s. The case now has 16 GB.
+  With the default 6 GB for four threads, it was still writing the results of 6 million events after 64 s. The case now has 16 GB;
+  `worker-memory.md` has the cause.
 
 ## Properties of the virtual machine
 

@@ -130,7 +130,7 @@ It found no wrong answer, but three gaps in the checks:
 | Random queries: 600 seeds of 400 rows, 600 of 5,000 and 100 of 30,000 | The engine always equaled the reference |
 
 DuckDB ran only the seeds of 400 rows. Seed 71011 fails there, because DuckDB cannot bind one query: "BindBuiltinScalarFunction did
-not return a BoundFunctionExpression". The expression that causes this was not isolated.
+not return a BoundFunctionExpression". It was isolated later; see `random-queries.md`.
 
 Neither latency miss is fixed, and neither run was repeated:
 

@@ -46,3 +46,11 @@ row whose cast overflows. The comparison now discards the bound only if the oper
 
 A few hundred rows cannot reach the compaction of a key table, which starts at 65,536 keys, and a wrong `HOP` sum there
 was found by other means. `ReferenceEquivalenceTest` therefore has a case with 150,000 rows, which runs with `-DfirstSeed`.
+
+## Seed 71011
+
+DuckDB refused one query of this seed with "BindBuiltinScalarFunction did not return a BoundFunctionExpression". The
+first guesses, `LEAST(COALESCE(...))` and a chain of decimal casts, ran without an error. Replacing six expressions one at a
+time isolated `CASE POSITION(LOWER(a0) IN k1) WHEN 0 ...` in a filter above a left join, where `a0` is a column of the
+right side. The same call outside that filter works, and so does a plain `POSITION(a0 IN k1) = 0` in it. Of all of DuckDB's
+optimizers, only disabling `filter_pushdown` avoids the error, so the oracle disables it.

@@ -100,7 +100,7 @@ public record Catalog(
                     newReferences.remove(table);
                 }
                 case CatalogChange.TakeSnapshot _ -> {}
-case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
+                case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
                 case CatalogChange.RemoveDataflow(int id) -> {
                     newDataflows.remove(id);
                     newPlans.remove(id);

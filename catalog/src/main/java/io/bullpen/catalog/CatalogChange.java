@@ -20,7 +20,8 @@ public sealed interface CatalogChange
                 CatalogChange.ChangeReference,
                 CatalogChange.RemoveTable,
                 CatalogChange.RemoveQuery,
-                CatalogChange.RemoveDataflow, CatalogChange.TakeSnapshot {
+                CatalogChange.RemoveDataflow,
+                CatalogChange.TakeSnapshot {
     /** Appends to {@link StreamEntry#advances}. */
     record AdvanceWatermarks(String table, List<SourcePoint> points) implements CatalogChange {}
 
@@ -51,6 +52,6 @@ public sealed interface CatalogChange
     /** Removes a dataflow and its queries. */
     record RemoveDataflow(int id) implements CatalogChange {}
 
-/** Changes nothing. Alone in a transaction, it also stores the whole catalog, which makes earlier records redundant. */
-record TakeSnapshot() implements CatalogChange {}
+    /** Changes nothing. Alone in a transaction, it also stores the whole catalog, which makes earlier records redundant. */
+    record TakeSnapshot() implements CatalogChange {}
 }

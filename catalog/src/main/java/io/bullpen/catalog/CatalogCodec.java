@@ -2,17 +2,17 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import java.time.Duration;
-import io.bullpen.plan.expression.Expression;
-import java.util.List;
-import io.bullpen.environment.log.LogPartition;
-import io.bullpen.plan.logical.LogicalNode;
-import org.jspecify.annotations.Nullable;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.LogicalNode;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the records of the catalog partition, and decodes one pass over them. A transaction's key is its version. A
@@ -20,7 +20,8 @@ import io.bullpen.data.SqlState;
  * records decodes.
  */
 final class CatalogCodec {
-    private static final Json JSON = new Json(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
+    private static final Json JSON =
+            new Json(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
     private static final String SNAPSHOT_KEY = "snapshot";
     private static final long MIN_SNAPSHOT_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
     private static final long NO_OFFSET = -1;

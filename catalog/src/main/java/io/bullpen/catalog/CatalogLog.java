@@ -1,22 +1,16 @@
 package io.bullpen.catalog;
 
-import io.bullpen.environment.log.LogException;
-import io.bullpen.environment.log.OffsetRange;
-
-import io.bullpen.data.ByteWriter;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.logical.LogicalNode;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -43,8 +37,8 @@ public final class CatalogLog {
     private volatile Catalog catalog = Catalog.EMPTY;
     private long nextOffset;
 
-/** The catalog reflects all records below it. It trails {@code nextOffset} from a deleted range to the next snapshot. */
-private long appliedOffset;
+    /** The catalog reflects all records below it. It trails {@code nextOffset} from a deleted range to the next snapshot. */
+    private long appliedOffset;
 
     private long lastFetchMillis;
 
@@ -65,10 +59,12 @@ private long appliedOffset;
     }
 
     /** Like {@link #readCatalog}, and passes every version that the topic retains to {@code versionVisitor} at least once. */
-public static CompletableFuture<Catalog> replayCatalog(LogService log, Namespace namespace, Consumer<Catalog> versionVisitor) {
-LogPartition partition = namespace.getCatalogPartition();
-return log.listOffsets(partition.topic()).thenCompose(offsets -> replayRange(log, partition, offsets.getFirst(), versionVisitor));
-}
+    public static CompletableFuture<Catalog> replayCatalog(
+            LogService log, Namespace namespace, Consumer<Catalog> versionVisitor) {
+        LogPartition partition = namespace.getCatalogPartition();
+        return log.listOffsets(partition.topic())
+                .thenCompose(offsets -> replayRange(log, partition, offsets.getFirst(), versionVisitor));
+    }
 
     public void start() {
         LogReader reader = log.openReader();
@@ -102,17 +98,17 @@ return log.listOffsets(partition.topic()).thenCompose(offsets -> replayRange(log
 
     public RecordChunk encodeTransaction(Transaction transaction) {
         return CatalogCodec.encodeTransaction(partition, transaction, catalog);
-}
+    }
 
-/** Returns true if the leader should record a {@link CatalogChange.TakeSnapshot}. Runs on the thread of the scope. */
-public boolean isSnapshotDue() {
-return codec.isSnapshotDue(scope.getEpochMillis());
-}
+    /** Returns true if the leader should record a {@link CatalogChange.TakeSnapshot}. Runs on the thread of the scope. */
+    public boolean isSnapshotDue() {
+        return codec.isSnapshotDue(scope.getEpochMillis());
+    }
 
-/** Deletes the records before the latest snapshot. */
-public CompletableFuture<Void> deleteHistory() {
-return readToEnd().thenComposeAsync(_ -> log.deleteRecords(partition, codec.getTruncationOffset()), scope);
-}
+    /** Deletes the records before the latest snapshot. */
+    public CompletableFuture<Void> deleteHistory() {
+        return readToEnd().thenComposeAsync(_ -> log.deleteRecords(partition, codec.getTruncationOffset()), scope);
+    }
 
     /** Applies a transaction that this node has committed, without waiting to read it back. */
     public void applyCommitted(Transaction transaction) {
@@ -127,31 +123,34 @@ return readToEnd().thenComposeAsync(_ -> log.deleteRecords(partition, codec.getT
                     fetchRecords(reader);
                 },
                 failure -> {
-if (isDataMissing(failure)) {
-skipDeletedRecords(reader, failure);
-} else {
-retryFetch(reader, failure);
-}
-});
-}
+                    if (isDataMissing(failure)) {
+                        skipDeletedRecords(reader, failure);
+                    } else {
+                        retryFetch(reader, failure);
+                    }
+                });
+    }
 
-private void skipDeletedRecords(LogReader reader, Throwable fetchFailure) {
-scope.whenDone(log.listOffsets(partition.topic()), offsets -> {
-OffsetRange retained = offsets.getFirst();
-if (retained.start() <= nextOffset) {
-retryFetch(reader, fetchFailure);
-return;
-}
-nextOffset = retained.start();
-codec.skipToSnapshot(retained);
-fetchRecords(reader);
-}, failure -> retryFetch(reader, failure));
-}
+    private void skipDeletedRecords(LogReader reader, Throwable fetchFailure) {
+        scope.whenDone(
+                log.listOffsets(partition.topic()),
+                offsets -> {
+                    OffsetRange retained = offsets.getFirst();
+                    if (retained.start() <= nextOffset) {
+                        retryFetch(reader, fetchFailure);
+                        return;
+                    }
+                    nextOffset = retained.start();
+                    codec.skipToSnapshot(retained);
+                    fetchRecords(reader);
+                },
+                failure -> retryFetch(reader, failure));
+    }
 
-private void retryFetch(LogReader reader, Throwable failure) {
-LOGGER.info("Cannot read {} yet: {}", partition, failure.getMessage());
-scope.schedule(RETRY_MILLIS, () -> fetchRecords(reader));
-}
+    private void retryFetch(LogReader reader, Throwable failure) {
+        LOGGER.info("Cannot read {} yet: {}", partition, failure.getMessage());
+        scope.schedule(RETRY_MILLIS, () -> fetchRecords(reader));
+    }
 
     private void applyRecords(FetchedRecords fetched) {
         Catalog updated = catalog;
@@ -160,9 +159,9 @@ scope.schedule(RETRY_MILLIS, () -> fetchRecords(reader));
         }
         lastFetchMillis = scope.getElapsedMillis();
         nextOffset = fetched.nextOffset();
-if (codec.checkComplete(nextOffset)) {
-appliedOffset = nextOffset;
-}
+        if (codec.checkComplete(nextOffset)) {
+            appliedOffset = nextOffset;
+        }
         publishCatalog(updated);
         while (!waitersByOffset.isEmpty() && waitersByOffset.firstKey() <= appliedOffset) {
             waitersByOffset.pollFirstEntry().getValue().complete(catalog);
@@ -177,29 +176,33 @@ appliedOffset = nextOffset;
     }
 
     /** Starts again if a compaction deletes a part of {@code range} before it is read. */
-private static CompletableFuture<Catalog> replayRange(LogService log, LogPartition partition, OffsetRange range, Consumer<Catalog> versionVisitor) {
-CatalogCodec codec = new CatalogCodec();
-if (range.start() > 0) {
-codec.skipToSnapshot(range);
-}
-AtomicReference<Catalog> result = new AtomicReference<>(Catalog.EMPTY);
-Consumer<RecordCursor> visitor = record -> {
-Catalog updated = codec.applyRecord(Objects.requireNonNull(result.get()), record);
-result.set(updated);
-versionVisitor.accept(updated);
-};
-return PartitionScanner.scanRange(log, Runnable::run, partition, range, visitor)
-.thenApply(_ -> {
-var _ = codec.checkComplete(range.end());
-return Objects.requireNonNull(result.get());
-})
-.exceptionallyCompose(failure -> isDataMissing(failure)
- ? log.listOffsets(partition.topic()).thenCompose(offsets -> offsets.getFirst().start() > range.start()
-   ? replayRange(log, partition, offsets.getFirst(), versionVisitor) : CompletableFuture.failedFuture(failure))
- : CompletableFuture.failedFuture(failure));
-}
+    private static CompletableFuture<Catalog> replayRange(
+            LogService log, LogPartition partition, OffsetRange range, Consumer<Catalog> versionVisitor) {
+        CatalogCodec codec = new CatalogCodec();
+        if (range.start() > 0) {
+            codec.skipToSnapshot(range);
+        }
+        AtomicReference<Catalog> result = new AtomicReference<>(Catalog.EMPTY);
+        Consumer<RecordCursor> visitor = record -> {
+            Catalog updated = codec.applyRecord(Objects.requireNonNull(result.get()), record);
+            result.set(updated);
+            versionVisitor.accept(updated);
+        };
+        return PartitionScanner.scanRange(log, Runnable::run, partition, range, visitor)
+                .thenApply(_ -> {
+                    var _ = codec.checkComplete(range.end());
+                    return Objects.requireNonNull(result.get());
+                })
+                .exceptionallyCompose(failure -> isDataMissing(failure)
+                        ? log.listOffsets(partition.topic())
+                                .thenCompose(offsets -> offsets.getFirst().start() > range.start()
+                                        ? replayRange(log, partition, offsets.getFirst(), versionVisitor)
+                                        : CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
+    }
 
-private static boolean isDataMissing(Throwable failure) {
-return Scope.unwrapFailure(failure) instanceof LogException cause && cause.getReason() == LogException.Reason.DATA_MISSING;
-}
+    private static boolean isDataMissing(Throwable failure) {
+        return Scope.unwrapFailure(failure) instanceof LogException cause
+                && cause.getReason() == LogException.Reason.DATA_MISSING;
+    }
 }

@@ -5,12 +5,9 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +26,6 @@ public record StreamEntry(
         Map<Integer, List<OffsetRange>> committedSideOutputs,
         List<ReplayMark> marks)
         implements CatalogChange {
-
-    
 
     /** Creates an entry with the default timing and without marks. */
     public StreamEntry(
@@ -93,19 +88,23 @@ public record StreamEntry(
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points) {
-        List<SourcePoint> all = StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
+        List<SourcePoint> all =
+                StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
         return new StreamEntry(table, timing, topicId, partitionCount, all, committedSideOutputs, marks);
     }
 
     /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
     StreamEntry withMark(ReplayMark mark, List<Long> startOffsets) {
-        List<ReplayMark> newMarks = Stream.concat(StreamHistory.pruneMarks(marks, startOffsets).stream(), Stream.of(mark)).toList();
-List<SourcePoint> collapsed = marks.reversed().stream()
- .filter(previous -> previous.dataflowId() == mark.dataflowId())
- .findFirst()
- .map(previous -> StreamHistory.collapseAdvances(advances, previous, mark))
- .orElse(advances);
-List<SourcePoint> newAdvances = StreamHistory.retainHighest(collapsed.stream(), point -> point.offset() < startOffsets.get(point.partition()) ? 0 : point.offset());
-return new StreamEntry(table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
-}
+        List<ReplayMark> newMarks = Stream.concat(
+                        StreamHistory.pruneMarks(marks, startOffsets).stream(), Stream.of(mark))
+                .toList();
+        List<SourcePoint> collapsed = marks.reversed().stream()
+                .filter(previous -> previous.dataflowId() == mark.dataflowId())
+                .findFirst()
+                .map(previous -> StreamHistory.collapseAdvances(advances, previous, mark))
+                .orElse(advances);
+        List<SourcePoint> newAdvances = StreamHistory.retainHighest(
+                collapsed.stream(), point -> point.offset() < startOffsets.get(point.partition()) ? 0 : point.offset());
+        return new StreamEntry(table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
+    }
 }

@@ -1,16 +1,16 @@
 package io.bullpen.catalog;
 
-import java.util.stream.Gatherers;
+import io.bullpen.environment.log.OffsetRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.bullpen.environment.log.OffsetRange;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.function.ToLongFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Bounds the marks and the watermark advances of a stream, without changing which of its records are late. */
 final class StreamHistory {
@@ -40,7 +40,8 @@ final class StreamHistory {
         for (SourcePoint last : end.points()) {
             start.findPoint(last.partition())
                     .filter(first -> first.counts().late() == last.counts().late())
-                    .ifPresent(first -> rangesWithoutLateRecords.put(last.partition(), new OffsetRange(first.offset(), last.offset())));
+                    .ifPresent(first -> rangesWithoutLateRecords.put(
+                            last.partition(), new OffsetRange(first.offset(), last.offset())));
         }
         return retainHighest(advances.stream(), advance -> {
             OffsetRange range = rangesWithoutLateRecords.get(advance.partition());
@@ -53,7 +54,8 @@ final class StreamHistory {
     /** Removes the marks before the latest that lies at or below {@code startOffsets}, and one more if there are too many. */
     static List<ReplayMark> pruneMarks(List<ReplayMark> marks, List<Long> startOffsets) {
         long oldestNanos = marks.stream()
-                .filter(mark -> mark.points().stream().allMatch(point -> point.offset() <= startOffsets.get(point.partition())))
+                .filter(mark ->
+                        mark.points().stream().allMatch(point -> point.offset() <= startOffsets.get(point.partition())))
                 .mapToLong(ReplayMark::timeNanos)
                 .reduce(Long.MIN_VALUE, Math::max);
         List<ReplayMark> retained = new ArrayList<>(marks);
@@ -69,13 +71,16 @@ final class StreamHistory {
      * are no candidates, because they show which offsets it has read.
      */
     private static Optional<ReplayMark> findDensestMark(List<ReplayMark> marks) {
-        double newestNanos = marks.stream().mapToLong(ReplayMark::timeNanos).max().orElseThrow();
+        double newestNanos =
+                marks.stream().mapToLong(ReplayMark::timeNanos).max().orElseThrow();
         return marks.stream()
                 .sorted(Comparator.comparingInt(ReplayMark::dataflowId).thenComparingLong(ReplayMark::timeNanos))
                 .gather(Gatherers.windowSliding(3))
-                .filter(window -> window.getFirst().dataflowId() == window.getLast().dataflowId())
-                .min(Comparator.comparingDouble(window -> (newestNanos - window.getFirst().timeNanos())
-                        / (newestNanos - window.getLast().timeNanos())))
+                .filter(window ->
+                        window.getFirst().dataflowId() == window.getLast().dataflowId())
+                .min(Comparator.comparingDouble(
+                        window -> (newestNanos - window.getFirst().timeNanos())
+                                / (newestNanos - window.getLast().timeNanos())))
                 .map(window -> window.get(1));
     }
 }

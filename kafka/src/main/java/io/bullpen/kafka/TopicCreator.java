@@ -1,9 +1,7 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.client.BrokerCall;
-
-import org.apache.kafka.common.requests.MetadataRequest;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.ClientSession;
 import io.bullpen.kafka.client.LogErrors;
@@ -16,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -27,6 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Creates topics and waits until they are usable. Calls that arrive during one request share the next. */
@@ -119,10 +117,11 @@ final class TopicCreator {
         MetadataCache metadata = session.getMetadata();
         Set<LogPartition> partitions = new LinkedHashSet<>();
         List<BrokerCall> calls = metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).brokers().stream()
-.map(broker -> new BrokerCall(broker, MetadataRequest.Builder.forTopicNames(topics, false))).toList();
-session.getClient().executeCalls(calls);
-for (BrokerCall call : calls) {
-MetadataResponse response = call.getResponse(MetadataResponse.class);
+                .map(broker -> new BrokerCall(broker, MetadataRequest.Builder.forTopicNames(topics, false)))
+                .toList();
+        session.getClient().executeCalls(calls);
+        for (BrokerCall call : calls) {
+            MetadataResponse response = call.getResponse(MetadataResponse.class);
             if (!response.errors().isEmpty()) {
                 throw new LeaderNotAvailableException("a broker reports " + response.errors());
             }

@@ -27,11 +27,11 @@ public record PlanningContext(
 
     PlanningContext addQuery(StandingQuery query) {
         return addQueries(List.of(query));
-}
+    }
 
-public PlanningContext addQueries(List<StandingQuery> queries) {
-return withRunning(Stream.concat(running.stream(), queries.stream()).toList());
-}
+    public PlanningContext addQueries(List<StandingQuery> queries) {
+        return withRunning(Stream.concat(running.stream(), queries.stream()).toList());
+    }
 
     PlanningContext removeQuery(int queryId) {
         return withRunning(

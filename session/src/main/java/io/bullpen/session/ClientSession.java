@@ -41,9 +41,13 @@ final class ClientSession implements SqlSession {
 
     @Override
     public List<Command> parseCommands(String sql) {
-        List<Statement> statements = SqlScript.splitStatements(sql).stream().map(StatementParser::parseStatement).toList();
-CreationBatcher batcher = new CreationBatcher(statements, writes);
-return statements.stream().<Command>map(statement -> () -> prepareExecution(statement, batcher)).toList();
+        List<Statement> statements = SqlScript.splitStatements(sql).stream()
+                .map(StatementParser::parseStatement)
+                .toList();
+        CreationBatcher batcher = new CreationBatcher(statements, writes);
+        return statements.stream()
+                .<Command>map(statement -> () -> prepareExecution(statement, batcher))
+                .toList();
     }
 
     @Override
@@ -87,7 +91,8 @@ return statements.stream().<Command>map(statement -> () -> prepareExecution(stat
             case Statement.Describe describe -> reads.prepareDescribe(describe);
             case Statement.Explain explain -> planning.prepareExplain(explain);
             case Statement.ExplainQuery explain -> planning.prepareExplain(explain);
-            case Statement.CopyOut copy -> CopyOutput.prepareCopy(prepareExecution(copy.source(), batcher), copy.options());
+            case Statement.CopyOut copy ->
+                CopyOutput.prepareCopy(prepareExecution(copy.source(), batcher), copy.options());
             case Statement.SetParameter set ->
                 prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set.name(), set.value()));
             case Statement.Begin _ -> prepareLocal("BEGIN", this::beginBlock);
@@ -96,7 +101,8 @@ return statements.stream().<Command>map(statement -> () -> prepareExecution(stat
             case Statement.Deallocate deallocate ->
                 Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
             case Statement.Subscribe subscribe -> reads.prepareSubscribe(subscribe);
-            case Statement.DeclareCursor declare -> cursors.prepareDeclare(declare, prepareExecution(declare.source(), batcher));
+            case Statement.DeclareCursor declare ->
+                cursors.prepareDeclare(declare, prepareExecution(declare.source(), batcher));
             case Statement.Fetch fetch -> cursors.prepareFetch(fetch);
             case Statement.CloseCursor close -> prepareLocal("CLOSE CURSOR", () -> cursors.closeCursor(close.name()));
             case Statement.Analyze analyze -> planning.prepareAnalyze(analyze);

@@ -1,7 +1,7 @@
 package io.bullpen.session;
 
-import java.util.List;
 import io.bullpen.sql.Statement;
+import java.util.List;
 
 /**
  * Executes consecutive {@code CREATE QUERY} statements of one script together. It requires that the script's statements

@@ -66,10 +66,11 @@ final class WriteCommands {
     }
 
     /** Executes one or more of the first {@code statements}, and returns their count. */
-int createQueries(List<Statement.CreateQuery> statements) throws InterruptedException {
-awaitDroppedQueries(entry -> entry.query().name().equals(statements.getFirst().name()));
-return awaitChange(notices -> editor.createQueries(statements, user, notices));
-}
+    int createQueries(List<Statement.CreateQuery> statements) throws InterruptedException {
+        awaitDroppedQueries(
+                entry -> entry.query().name().equals(statements.getFirst().name()));
+        return awaitChange(notices -> editor.createQueries(statements, user, notices));
+    }
 
     Result dropQuery(Statement.Drop statement) throws InterruptedException {
         awaitChange(notices -> editor.dropQuery(statement, user, notices));

@@ -1,10 +1,5 @@
 package io.bullpen.session;
 
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
@@ -14,8 +9,12 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryStatementsTest extends SessionFixture {
     private static final String BARS = """
@@ -36,11 +35,11 @@ class QueryStatementsTest extends SessionFixture {
     }
 
     @Test
-void recordsConsecutiveQueriesWithOneStartInOneTransaction() throws Exception {
-appendTrade(0, -60_000);
-long version = control.catalog.version();
+    void recordsConsecutiveQueriesWithOneStartInOneTransaction() throws Exception {
+        appendTrade(0, -60_000);
+        long version = control.catalog.version();
 
-execute("""
+        execute("""
 CREATE QUERY a AS SELECT symbol FROM trades;
 CREATE QUERY b AS SELECT ts FROM trades;
 CREATE QUERY c WITH ('start' = 'earliest') AS SELECT symbol FROM trades;
@@ -48,28 +47,39 @@ CREATE QUERY d WITH ('start' = 'earliest') AS SELECT ts FROM trades;
 CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM trades
 """);
 
-assertThat(control.catalog.version()).isEqualTo(version + 2);
-assertThat(control.catalog.queries()).hasSize(4);
-assertThat(getDataflow("a")).isEqualTo(getDataflow("b")).isNotEqualTo(getDataflow("c"));
-assertThat(getDataflow("c")).isEqualTo(getDataflow("d"));
-assertThat(getQuery("b").query().startNanos()).isEqualTo(toNanos(-59_000));
-assertThat(getQuery("d").query().startNanos()).isEqualTo(Long.MIN_VALUE);
-}
+        assertThat(control.catalog.version()).isEqualTo(version + 2);
+        assertThat(control.catalog.queries()).hasSize(4);
+        assertThat(getDataflow("a")).isEqualTo(getDataflow("b")).isNotEqualTo(getDataflow("c"));
+        assertThat(getDataflow("c")).isEqualTo(getDataflow("d"));
+        assertThat(getQuery("b").query().startNanos()).isEqualTo(toNanos(-59_000));
+        assertThat(getQuery("d").query().startNanos()).isEqualTo(Long.MIN_VALUE);
+    }
 
-@ParameterizedTest
-@CsvSource({"c AS SELECT missing, UNDEFINED_COLUMN, missing", "a AS SELECT ts, DUPLICATE_OBJECT, already exists", "old AS SELECT ts, DUPLICATE_OBJECT, still holds"})
-void scriptTakesEffectUpToItsFirstFailure(String definition, SqlState expectedState, String expectedText) {
-topics.ensureTopic("bullpen.results.old", 1);
-appendValue("bullpen.results.old", 0, "{}");
+    @ParameterizedTest
+    @CsvSource({
+        "c AS SELECT missing, UNDEFINED_COLUMN, missing",
+        "a AS SELECT ts, DUPLICATE_OBJECT, already exists",
+        "old AS SELECT ts, DUPLICATE_OBJECT, still holds"
+    })
+    void scriptTakesEffectUpToItsFirstFailure(String definition, SqlState expectedState, String expectedText) {
+        topics.ensureTopic("bullpen.results.old", 1);
+        appendValue("bullpen.results.old", 0, "{}");
 
-assertFails(Stream.of("a AS SELECT ts", "b AS SELECT ts", definition, "last AS SELECT ts").map("CREATE QUERY %s FROM trades"::formatted).collect(Collectors.joining(";")), expectedState, expectedText);
+        assertFails(
+                Stream.of("a AS SELECT ts", "b AS SELECT ts", definition, "last AS SELECT ts")
+                        .map("CREATE QUERY %s FROM trades"::formatted)
+                        .collect(Collectors.joining(";")),
+                expectedState,
+                expectedText);
 
-assertThat(control.catalog.queries().values()).extracting(entry -> entry.query().name()).containsExactly("a", "b");
-assertThat(topics.listOffsets("bullpen.results.last")).isEmpty();
-}
+        assertThat(control.catalog.queries().values())
+                .extracting(entry -> entry.query().name())
+                .containsExactly("a", "b");
+        assertThat(topics.listOffsets("bullpen.results.last")).isEmpty();
+    }
 
-@Test
-void latestIsAtLeastAnAdvancedWatermark() throws Exception {
+    @Test
+    void latestIsAtLeastAnAdvancedWatermark() throws Exception {
         execute("ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2027-01-07 23:59:00'");
         assertThat(createQuery("a", "latest").startNanos()).isEqualTo(toNanos(-60_000));
     }

@@ -1,14 +1,13 @@
 package io.bullpen.cli.local;
 
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-
 import com.sun.management.OperatingSystemMXBean;
 import io.bullpen.cli.CommandException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,8 +28,8 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
     /** The options in {@code BULLPEN_<ROLE>_JAVA_OPTIONS} come last, so they prevail. */
     List<String> listJavaOptions() {
         List<String> options = new ArrayList<>(readOptionFile("common"));
-options.addAll(readOptionFile("node"));
-options.add("-Xmx" + chooseHeapSize());
+        options.addAll(readOptionFile("node"));
+        options.add("-Xmx" + chooseHeapSize());
         if (node.role() == Role.BROKER) {
             options.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
         }
@@ -47,15 +46,19 @@ options.add("-Xmx" + chooseHeapSize());
     }
 
     /** Reads one of the argument files that the {@code bullpen} script also passes to {@code java}. */
-private static List<String> readOptionFile(String name) {
-try (InputStream file = Objects.requireNonNull(NodeCommandLine.class.getResourceAsStream("/jvm/" + name + ".options"))) {
-return new String(file.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    private static List<String> readOptionFile(String name) {
+        try (InputStream file =
+                Objects.requireNonNull(NodeCommandLine.class.getResourceAsStream("/jvm/" + name + ".options"))) {
+            return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-/** Returns the command that precedes {@code java}. The JVM then sizes its own threads for the pinned cores. */
+    /** Returns the command that precedes {@code java}. The JVM then sizes its own threads for the pinned cores. */
     List<String> listLauncher() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int threadCount = topology.resolveThreadCount();

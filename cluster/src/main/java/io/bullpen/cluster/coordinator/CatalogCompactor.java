@@ -3,8 +3,8 @@ package io.bullpen.cluster.coordinator;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.environment.Scope;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +24,8 @@ final class CatalogCompactor {
     }
 
     void start() {
-        term.repeatWithDelay(POLL_MILLIS, () -> catalogLog.isSnapshotDue() ? compactCatalog() : CompletableFuture.allOf());
+        term.repeatWithDelay(
+                POLL_MILLIS, () -> catalogLog.isSnapshotDue() ? compactCatalog() : CompletableFuture.allOf());
     }
 
     /** After a failure between the two steps, the next compaction deletes the records. */

@@ -191,7 +191,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new DataflowMerger(this, environment, latency, newTerm).start();
         new QueryLimiter(this, newTerm).start();
         new QueryCollector(this, newTerm).start();
-new CatalogCompactor(this, catalogLog, newTerm).start();
+        new CatalogCompactor(this, catalogLog, newTerm).start();
         new StorageCollector(environment, writer, newTerm).start();
     }
 

@@ -53,15 +53,16 @@ final class QueryLimiter {
             ClusterStatus status = control.getStatus();
             baselinesByDataflow.keySet().retainAll(catalog.dataflows().keySet());
             Map<Integer, String> workerViolations = new TreeMap<>();
-status.workers().stream().filter(worker -> worker.state() != ClusterStatus.State.FAILED).forEach(worker -> workerViolations.putAll(WorkerStateLimit.findViolations(worker, catalog)));
-return Futures.collectAll(catalog.dataflows().values().stream()
+            status.workers().stream()
+                    .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
+                    .forEach(worker -> workerViolations.putAll(WorkerStateLimit.findViolations(worker, catalog)));
+            return Futures.collectAll(catalog.dataflows().values().stream()
                     .filter(status::isRunning)
-                    .flatMap(dataflow ->
-                            findViolations(catalog.listQueries(dataflow.id()), status.listTasks(dataflow), workerViolations)
-                                    .entrySet()
-                                    .stream()
-                                    .map(violation ->
-                                            suspendQuery(dataflow.id(), violation.getKey(), violation.getValue())))
+                    .flatMap(dataflow -> findViolations(
+                                    catalog.listQueries(dataflow.id()), status.listTasks(dataflow), workerViolations)
+                            .entrySet()
+                            .stream()
+                            .map(violation -> suspendQuery(dataflow.id(), violation.getKey(), violation.getValue())))
                     .toList());
         });
     }
@@ -70,9 +71,10 @@ return Futures.collectAll(catalog.dataflows().values().stream()
      * Returns reasons by query ID. A shared operator counts for each of its queries, so only the newest query with too
      * much state is suspended. The next is considered once the tasks run without that one.
      */
-    private Map<Integer, String> findViolations(List<QueryEntry> queries, List<TaskStatus> tasks, Map<Integer, String> workerViolations) {
-Map<Integer, String> violations = findRateViolations(queries, tasks);
-violations.putAll(workerViolations);
+    private Map<Integer, String> findViolations(
+            List<QueryEntry> queries, List<TaskStatus> tasks, Map<Integer, String> workerViolations) {
+        Map<Integer, String> violations = findRateViolations(queries, tasks);
+        violations.putAll(workerViolations);
         tasks.stream()
                 .flatMap(task -> task.diagnostics().stateViolations().entrySet().stream())
                 .max(Map.Entry.comparingByKey())

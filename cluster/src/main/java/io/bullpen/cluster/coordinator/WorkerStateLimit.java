@@ -1,12 +1,12 @@
 package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** Chooses the queries to suspend when the state of all tasks of a worker together would exhaust its heap. */
@@ -24,16 +24,18 @@ final class WorkerStateLimit {
             task.diagnostics().largestStateShares().forEach((id, bytes) -> bytesByQuery.merge(id, bytes, Long::sum));
         }
         long limitBytes = (long) (threadLimitBytes * worker.threadCount());
-// A query that is ending still has its state, and may free enough. So it comes first, and is not suspended.
+        // A query that is ending still has its state, and may free enough. So it comes first, and is not suspended.
         List<Map.Entry<Integer, Long>> candidates = bytesByQuery.entrySet().stream()
-                .sorted(Comparator.<Map.Entry<Integer, Long>, Boolean>comparing(share -> isRunning(catalog, share.getKey()))
+                .sorted(Comparator.<Map.Entry<Integer, Long>, Boolean>comparing(
+                                share -> isRunning(catalog, share.getKey()))
                         .thenComparing(Map.Entry.comparingByValue(Comparator.reverseOrder())))
                 .toList();
         Map<Integer, String> violations = new TreeMap<>();
         long remainingBytes = stateBytes;
         for (Map.Entry<Integer, Long> share : candidates) {
             if (remainingBytes > limitBytes && isRunning(catalog, share.getKey())) {
-                violations.put(share.getKey(),
+                violations.put(
+                        share.getKey(),
                         "worker %s holds %d bytes of state, %d of them for this query, and its limit is %d bytes; add workers or heap"
                                 .formatted(worker.id(), stateBytes, share.getValue(), limitBytes));
             }

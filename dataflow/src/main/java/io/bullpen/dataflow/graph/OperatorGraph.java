@@ -1,17 +1,16 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import io.bullpen.runtime.StatefulOperator;
-
 import io.bullpen.data.ByteSlice;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The {@link TaskGraph} that runs the engine's operators. */
 public final class OperatorGraph implements TaskGraph {
@@ -81,9 +80,11 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public Map<Integer, QueryUsage> measureQueries() {
-        Map<StatefulOperator, Long> queryCounts = parts.pathsByQuery().values().stream().flatMap(path -> path.statefulOperators().stream()).collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-Map<Integer, QueryUsage> usage = new TreeMap<>();
-parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage(queryCounts)));
+        Map<StatefulOperator, Long> queryCounts = parts.pathsByQuery().values().stream()
+                .flatMap(path -> path.statefulOperators().stream())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        Map<Integer, QueryUsage> usage = new TreeMap<>();
+        parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage(queryCounts)));
         return usage;
     }
 

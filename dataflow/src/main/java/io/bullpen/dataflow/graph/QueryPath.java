@@ -1,12 +1,11 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.exchange.ExchangeOperator;
-import java.util.Map;
-
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.stateless.LookupJoinOperator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +35,16 @@ record QueryPath(
     }
 
     TaskGraph.QueryUsage measureUsage(Map<StatefulOperator, Long> queryCounts) {
-long stateBytes = 0;
-long stateShareBytes = 0;
-for (StatefulOperator operator : statefulOperators) {
-long operatorBytes = operator.getRetainedBytes();
-stateBytes += operatorBytes;
-stateShareBytes += operatorBytes / queryCounts.getOrDefault(operator, 1L);
-}
-return new TaskGraph.QueryUsage(stateBytes, stateShareBytes,
+        long stateBytes = 0;
+        long stateShareBytes = 0;
+        for (StatefulOperator operator : statefulOperators) {
+            long operatorBytes = operator.getRetainedBytes();
+            stateBytes += operatorBytes;
+            stateShareBytes += operatorBytes / queryCounts.getOrDefault(operator, 1L);
+        }
+        return new TaskGraph.QueryUsage(
+                stateBytes,
+                stateShareBytes,
                 joins.stream()
                         .map(LookupJoinOperator::sampleDroppedRows)
                         .filter(dropped -> dropped.rowCount() > 0)

@@ -1,8 +1,7 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.data.ByteWriter;
-
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,7 +17,7 @@ final class Stage {
 
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
     private final ExchangeGroup exchanges;
-private int largestPieceBytes;
+    private int largestPieceBytes;
 
     Stage(int taskCount) {
         exchanges = new ExchangeGroup(taskCount);
@@ -62,9 +61,10 @@ private int largestPieceBytes;
     }
 
     List<ByteSlice> writeState(int chainLength) {
-List<ByteSlice> pieces = StateFiles.writeSection(new ByteWriter(largestPieceBytes + largestPieceBytes / 8), statefulNodes, chainLength);
-largestPieceBytes = pieces.stream().mapToInt(ByteSlice::length).max().orElseThrow();
-return pieces;
+        List<ByteSlice> pieces = StateFiles.writeSection(
+                new ByteWriter(largestPieceBytes + largestPieceBytes / 8), statefulNodes, chainLength);
+        largestPieceBytes = pieces.stream().mapToInt(ByteSlice::length).max().orElseThrow();
+        return pieces;
     }
 
     /** Returns the exchanges that end this stage and begin the next. */

@@ -24,37 +24,37 @@ final class StateFiles {
     private static final int VERSION = 1;
     private static final int DELTA = 0;
     private static final int SNAPSHOT = 1;
-private static final int MIN_PIECE_BYTES = 1 << 20;
+    private static final int MIN_PIECE_BYTES = 1 << 20;
 
     private StateFiles() {}
 
     /** Returns a section in pieces, so that no array holds all of it. {@code section} is the buffer for each piece. */
-static List<ByteSlice> writeSection(ByteWriter section, List<StatefulNode> nodes, int chainLength) {
-List<ByteSlice> pieces = new ArrayList<>();
+    static List<ByteSlice> writeSection(ByteWriter section, List<StatefulNode> nodes, int chainLength) {
+        List<ByteSlice> pieces = new ArrayList<>();
         section.writeVarint(VERSION);
         section.writeVarint(nodes.size());
         // A node's phase is its rank by size, which keeps the largest snapshots apart. Only its first snapshot uses it.
         List<StatefulNode> ranked = nodes.stream().allMatch(StatefulNode::hasSnapshot) ? nodes : sortBySize(nodes);
         for (int rank = 0; rank < ranked.size(); rank++) {
             if (section.getLength() >= MIN_PIECE_BYTES) {
-pieces.add(takePiece(section));
-}
-StatefulNode node = ranked.get(rank);
+                pieces.add(takePiece(section));
+            }
+            StatefulNode node = ranked.get(rank);
             StatefulOperator operator = node.getOperator();
             boolean snapshot = node.advanceSchedule(chainLength, rank);
             section.writeString(node.getId());
             section.writeByte(snapshot ? SNAPSHOT : DELTA);
             SizedBlocks.writeBlock(section, snapshot ? operator::writeSnapshot : operator::writeDelta);
-}
-pieces.add(takePiece(section));
-return pieces;
-}
+        }
+        pieces.add(takePiece(section));
+        return pieces;
+    }
 
-private static ByteSlice takePiece(ByteWriter buffer) {
-ByteSlice piece = ByteSlice.of(buffer.toSlice().copyBytes());
-buffer.setLength(0);
-return piece;
-}
+    private static ByteSlice takePiece(ByteWriter buffer) {
+        ByteSlice piece = ByteSlice.of(buffer.toSlice().copyBytes());
+        buffer.setLength(0);
+        return piece;
+    }
 
     /** Returns the latest snapshot and the later deltas of each node in the last of {@code files}, by node ID. */
     static Map<String, List<ByteSlice>> readChains(List<ByteSlice> files) {

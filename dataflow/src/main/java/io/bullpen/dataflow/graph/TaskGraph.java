@@ -48,11 +48,11 @@ public interface TaskGraph {
     Map<Integer, QueryUsage> measureQueries();
 
     /**
- * The state of a query's operators, and the rows that its inner joins have dropped under the current plan.
- *
- * @param stateShareBytes as {@code stateBytes}, with each shared operator divided equally among its queries
- */
-record QueryUsage(long stateBytes, long stateShareBytes, List<DroppedRows> droppedRows) {}
+     * The state of a query's operators, and the rows that its inner joins have dropped under the current plan.
+     *
+     * @param stateShareBytes as {@code stateBytes}, with each shared operator divided equally among its queries
+     */
+    record QueryUsage(long stateBytes, long stateShareBytes, List<DroppedRows> droppedRows) {}
 
     /** The source rows of one step. */
     interface SourceRows {

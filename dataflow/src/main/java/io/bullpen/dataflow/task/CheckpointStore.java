@@ -1,26 +1,25 @@
 package io.bullpen.dataflow.task;
 
-import java.util.ArrayList;
-import io.bullpen.data.ByteReader;
-import java.util.stream.Collectors;
-import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.environment.log.RecordChunk;
-
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Json;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.StoredFormat;
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordChunk;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +49,7 @@ public final class CheckpointStore {
 
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
     CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, List<ByteSlice> pieces) {
-return commitFile(Long.toString(step), pieces)
+        return commitFile(Long.toString(step), pieces)
                 .thenApplyAsync(
                         file -> {
                             chain.addLast(file);
@@ -105,26 +104,33 @@ return commitFile(Long.toString(step), pieces)
         LogPartition partition = new LogPartition(topic, context.id().index() % PARTITION_COUNT);
 
         long byteCount = pieces.stream().mapToLong(ByteSlice::length).sum();
-return commitPieces(partition, name, pieces.stream().map(ByteReader::new).collect(Collectors.toCollection(ArrayDeque::new)))
-.thenApply(offsets -> new Checkpoint.StateFile(name, partition.index(), offsets, byteCount));
-}
-
-/** A transaction copies its bytes twice, so a large file takes several. A piece is garbage once it is written. */
-private CompletableFuture<OffsetRange> commitPieces(LogPartition partition, String name, Deque<ByteReader> pieces) {
-List<RecordChunk> chunks = new ArrayList<>();
-long freeBytes = context.getSettings().maxStepBytes();
-while (freeBytes > 0 && !pieces.isEmpty()) {
-ByteReader piece = pieces.getFirst();
-ByteSlice bytes = piece.readBytes((int) Math.min(freeBytes, piece.getRemaining()));
-chunks.add(StoredFormat.CHECKPOINT.encodeRecords(partition, name, bytes));
-freeBytes -= bytes.length();
-if (piece.getRemaining() == 0) {
-pieces.removeFirst();
-}
-}
-CompletableFuture<OffsetRange> head = writer.commit(chunks).thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
-return pieces.isEmpty() ? head : head.thenComposeAsync(first -> commitPieces(partition, name, pieces).thenApply(rest -> new OffsetRange(first.start(), rest.end())), context.scope());
-}
-
-    
+        return commitPieces(
+                        partition,
+                        name,
+                        pieces.stream().map(ByteReader::new).collect(Collectors.toCollection(ArrayDeque::new)))
+                .thenApply(offsets -> new Checkpoint.StateFile(name, partition.index(), offsets, byteCount));
     }
+
+    /** A transaction copies its bytes twice, so a large file takes several. A piece is garbage once it is written. */
+    private CompletableFuture<OffsetRange> commitPieces(LogPartition partition, String name, Deque<ByteReader> pieces) {
+        List<RecordChunk> chunks = new ArrayList<>();
+        long freeBytes = context.getSettings().maxStepBytes();
+        while (freeBytes > 0 && !pieces.isEmpty()) {
+            ByteReader piece = pieces.getFirst();
+            ByteSlice bytes = piece.readBytes((int) Math.min(freeBytes, piece.getRemaining()));
+            chunks.add(StoredFormat.CHECKPOINT.encodeRecords(partition, name, bytes));
+            freeBytes -= bytes.length();
+            if (piece.getRemaining() == 0) {
+                pieces.removeFirst();
+            }
+        }
+        CompletableFuture<OffsetRange> head =
+                writer.commit(chunks).thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
+        return pieces.isEmpty()
+                ? head
+                : head.thenComposeAsync(
+                        first -> commitPieces(partition, name, pieces)
+                                .thenApply(rest -> new OffsetRange(first.start(), rest.end())),
+                        context.scope());
+    }
+}

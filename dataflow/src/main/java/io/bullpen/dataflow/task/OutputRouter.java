@@ -1,28 +1,26 @@
 package io.bullpen.dataflow.task;
 
-import java.util.stream.IntStream;
-import io.bullpen.plan.physical.StandingQuery;
-
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.physical.StandingQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Addresses the output of a stage, and drops the encoded rows that an earlier generation committed. */
 final class OutputRouter {
     private final TaskContext context;
     private final OutputPositions committed;
 
-/** The writer of each output, from the error output on. Deriving one walks the query's plan. */
-private final Map<Integer, int[]> writersByQuery = new HashMap<>();
-
+    /** The writer of each output, from the error output on. Deriving one walks the query's plan. */
+    private final Map<Integer, int[]> writersByQuery = new HashMap<>();
 
     OutputRouter(TaskContext context) {
         this.context = context;
@@ -46,9 +44,9 @@ private final Map<Integer, int[]> writersByQuery = new HashMap<>();
     private Map<Integer, List<TaskGraph.OutputChunk>> groupByWriter(
             List<TaskGraph.OutputChunk> chunks, Position end, Catalog catalog) {
         if (writersByQuery.size() > catalog.queries().size()) {
-writersByQuery.keySet().retainAll(catalog.queries().keySet());
-}
-Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
+            writersByQuery.keySet().retainAll(catalog.queries().keySet());
+        }
+        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
         for (TaskGraph.OutputChunk chunk : chunks) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             // No step spans a committed position or an output start, so a step is written whole or not at all.
@@ -61,7 +59,11 @@ Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
         return chunksByWriter;
     }
 
-private int[] getWriters(StandingQuery query) {
-return writersByQuery.computeIfAbsent(query.id(), _ -> IntStream.range(StandingQuery.ERROR_OUTPUT, query.partitionCount()).map(output -> query.getWriterTask(output, context.getTaskCount())).toArray());
-}
+    private int[] getWriters(StandingQuery query) {
+        return writersByQuery.computeIfAbsent(
+                query.id(),
+                _ -> IntStream.range(StandingQuery.ERROR_OUTPUT, query.partitionCount())
+                        .map(output -> query.getWriterTask(output, context.getTaskCount()))
+                        .toArray());
+    }
 }

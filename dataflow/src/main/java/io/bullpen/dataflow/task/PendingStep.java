@@ -2,7 +2,6 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.runtime.Step;
@@ -75,8 +74,8 @@ final class PendingStep {
     }
 
     void addState(List<ByteSlice> pieces) {
-statePieces.addAll(pieces);
-}
+        statePieces.addAll(pieces);
+    }
 
     void finishStage(long stageBytes) {
         sentBytes += stageBytes;
@@ -85,8 +84,8 @@ statePieces.addAll(pieces);
     }
 
     List<ByteSlice> getState() {
-return statePieces;
-}
+        return statePieces;
+    }
 
     long getByteCount() {
         return Math.max(sentBytes, receivedBytes);

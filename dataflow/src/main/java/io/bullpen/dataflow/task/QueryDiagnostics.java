@@ -1,15 +1,14 @@
 package io.bullpen.dataflow.task;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.runtime.stateless.DroppedRows;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What one task has observed about individual queries. The maps are by query ID, and normally empty.
@@ -17,15 +16,18 @@ import java.util.TreeMap;
  * @param stateViolations for each query whose state exceeds its limit, the reason to suspend it
  * @param largestStateShares the bytes of the queries with the most state, once the task has an eighth of its limit
  */
-public record QueryDiagnostics(Map<Integer, String> stateViolations, Map<Integer, Long> largestStateShares, Map<Integer, List<DroppedRows>> droppedRows) {
+public record QueryDiagnostics(
+        Map<Integer, String> stateViolations,
+        Map<Integer, Long> largestStateShares,
+        Map<Integer, List<DroppedRows>> droppedRows) {
     public static final QueryDiagnostics EMPTY = new QueryDiagnostics(Map.of(), Map.of(), Map.of());
-private static final int MAX_SHARE_COUNT = 64;
+    private static final int MAX_SHARE_COUNT = 64;
 
     static QueryDiagnostics inspectGraph(TaskGraph graph, Catalog catalog, long defaultMaxStateBytes) {
         Map<Integer, String> stateViolations = new TreeMap<>();
         Map<Integer, List<DroppedRows>> droppedRows = new TreeMap<>();
         Map<Integer, TaskGraph.QueryUsage> usageByQuery = graph.measureQueries();
-usageByQuery.forEach((queryId, usage) -> {
+        usageByQuery.forEach((queryId, usage) -> {
             long limitBytes = Optional.ofNullable(catalog.queries().get(queryId))
                     .map(entry -> entry.limits().maxStateBytes())
                     .orElse(defaultMaxStateBytes);
@@ -39,18 +41,23 @@ usageByQuery.forEach((queryId, usage) -> {
                 droppedRows.put(queryId, usage.droppedRows());
             }
         });
-        return new QueryDiagnostics(stateViolations, selectLargestShares(usageByQuery, defaultMaxStateBytes / 8), droppedRows);
-}
+        return new QueryDiagnostics(
+                stateViolations, selectLargestShares(usageByQuery, defaultMaxStateBytes / 8), droppedRows);
+    }
 
-private static Map<Integer, Long> selectLargestShares(Map<Integer, TaskGraph.QueryUsage> usageByQuery, long minTotalBytes) {
-if (usageByQuery.values().stream().mapToLong(TaskGraph.QueryUsage::stateShareBytes).sum() < minTotalBytes) {
-return Map.of();
-}
-return usageByQuery.entrySet().stream()
-.map(entry -> Map.entry(entry.getKey(), entry.getValue().stateShareBytes()))
-.filter(share -> share.getValue() > 0)
-.sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-.limit(MAX_SHARE_COUNT)
-.collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-}
+    private static Map<Integer, Long> selectLargestShares(
+            Map<Integer, TaskGraph.QueryUsage> usageByQuery, long minTotalBytes) {
+        if (usageByQuery.values().stream()
+                        .mapToLong(TaskGraph.QueryUsage::stateShareBytes)
+                        .sum()
+                < minTotalBytes) {
+            return Map.of();
+        }
+        return usageByQuery.entrySet().stream()
+                .map(entry -> Map.entry(entry.getKey(), entry.getValue().stateShareBytes()))
+                .filter(share -> share.getValue() > 0)
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .limit(MAX_SHARE_COUNT)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
 }

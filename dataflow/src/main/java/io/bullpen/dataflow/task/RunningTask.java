@@ -102,7 +102,7 @@ final class RunningTask {
         metrics.put(TaskMetric.SPILLED_BYTES, reader.getBuffer().getSpilledBytes());
         metrics.put(TaskMetric.UNCOMMITTED_BYTES, sink.getUncommittedBytes());
         metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
-metrics.put(TaskMetric.STATE_LIMIT_BYTES, context.getSettings().maxQueryStateBytes());
+        metrics.put(TaskMetric.STATE_LIMIT_BYTES, context.getSettings().maxQueryStateBytes());
         TaskId id = context.id();
         return new TaskStatus(
                 id.dataflowId(),

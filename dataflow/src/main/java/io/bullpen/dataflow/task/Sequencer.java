@@ -30,7 +30,7 @@ final class Sequencer {
 
     private final NavigableSet<Position> committedPositions = new TreeSet<>();
     private final RowBudget rowBudget;
-private final SpanBudget spanBudget;
+    private final SpanBudget spanBudget;
     private NavigableSet<Long> cutTimes = new TreeSet<>();
     private boolean requiresWholeTimestamps;
     private CheckpointSchedule checkpointSchedule = new CheckpointSchedule(List.of());
@@ -57,7 +57,7 @@ private final SpanBudget spanBudget;
         this.checkpoints = checkpoints;
         intervalMillis = context.getStepIntervalMillis();
         rowBudget = new RowBudget(context.getSettings());
-spanBudget = new SpanBudget(context.getSettings().maxStepBytes());
+        spanBudget = new SpanBudget(context.getSettings().maxStepBytes());
         lastEnd = context.getCheckpoint().position();
         nextStepMillis = context.scope().getElapsedMillis();
         committedPositions.addAll(context.generation().recovery().outputs().positions());
@@ -78,7 +78,7 @@ spanBudget = new SpanBudget(context.getSettings().maxStepBytes());
                 .flatMap(entry -> entry.query().plan().listNodes().stream())
                 .toList();
         checkpointSchedule = CheckpointSchedule.forNodes(nodes);
-spanBudget.setPlan(nodes);
+        spanBudget.setPlan(nodes);
         requiresWholeTimestamps = nodes.stream()
                 .anyMatch(node -> node instanceof LogicalNode.Over over
                         && over.calls().stream().anyMatch(call -> call.frame().unit() == Frame.Unit.RANGE));
@@ -89,7 +89,7 @@ spanBudget.setPlan(nodes);
     void onProgress(TaskMessage.Progress combined) {
         progress = combined;
         rowBudget.observeStep(combined.creditedStep(), combined.stepBytes());
-spanBudget.observeStep(combined.creditedStep(), combined.stepBytes());
+        spanBudget.observeStep(combined.creditedStep(), combined.stepBytes());
         tryStartStep();
     }
 
@@ -191,7 +191,7 @@ spanBudget.observeStep(combined.creditedStep(), combined.stepBytes());
             checkpointRequested = false;
         }
         lastStep++;
-spanBudget.startStep(lastStep, lastEnd, end);
+        spanBudget.startStep(lastStep, lastEnd, end);
         lastEnd = end;
         int nextRowBudget = Math.ceilDiv(
                 rowBudget.startStep(lastStep, full), context.dataflow().primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);

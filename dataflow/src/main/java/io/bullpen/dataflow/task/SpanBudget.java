@@ -1,11 +1,11 @@
 package io.bullpen.dataflow.task;
 
-import java.util.List;
-import io.bullpen.plan.logical.LogicalNode;
-import java.util.NavigableMap;
 import io.bullpen.data.Position;
-import java.util.concurrent.TimeUnit;
+import io.bullpen.plan.logical.LogicalNode;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the event time that a step spans, for a plan with overlapping windows. These have results at every slide without
@@ -39,7 +39,8 @@ final class SpanBudget {
     }
 
     void startStep(long step, Position start, Position end) {
-        spanNanosByStep.put(step, start.timeNanos() == Long.MIN_VALUE ? 0 : (double) end.timeNanos() - start.timeNanos());
+        spanNanosByStep.put(
+                step, start.timeNanos() == Long.MIN_VALUE ? 0 : (double) end.timeNanos() - start.timeNanos());
     }
 
     /** Takes one task's bytes in {@code step} into account. The busiest task of the latest step decides. */

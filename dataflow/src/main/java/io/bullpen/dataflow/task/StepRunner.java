@@ -183,7 +183,8 @@ final class StepRunner {
 
     private List<ByteSlice> writeState(int stage) {
         long startMillis = context.scope().getElapsedMillis();
-        List<ByteSlice> state = getGraph().writeState(stage, context.getSettings().chainLength());
+        List<ByteSlice> state =
+                getGraph().writeState(stage, context.getSettings().chainLength());
         context.metrics()
                 .merge(TaskMetric.MAX_SNAPSHOT_MILLIS, context.scope().getElapsedMillis() - startMillis, Math::max);
         return state;

@@ -32,8 +32,8 @@ public enum TaskMetric {
     UNCOMMITTED_BYTES,
     /** Gauge: operator state. */
     STATE_BYTES,
-/** Gauge: one thread's share of the state that its worker may hold. */
-STATE_LIMIT_BYTES;
+    /** Gauge: one thread's share of the state that its worker may hold. */
+    STATE_LIMIT_BYTES;
 
     public boolean isGauge() {
         return compareTo(LAST_COMMIT_MILLIS) >= 0;

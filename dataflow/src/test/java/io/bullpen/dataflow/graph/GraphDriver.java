@@ -147,7 +147,9 @@ final class GraphDriver {
     private void writeStateFile(DrivenTask task) {
         ByteWriter file = new ByteWriter();
         for (int stage = 0; stage < task.graph.getStageCount(); stage++) {
-            task.graph.writeState(stage, chainLength).forEach(piece -> file.writeBytes(piece.array(), piece.offset(), piece.length()));
+            task.graph
+                    .writeState(stage, chainLength)
+                    .forEach(piece -> file.writeBytes(piece.array(), piece.offset(), piece.length()));
         }
         task.stateFiles.add(file.toSlice());
         if (task.stateFiles.size() > chainLength) {

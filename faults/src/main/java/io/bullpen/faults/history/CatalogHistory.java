@@ -36,9 +36,14 @@ public record CatalogHistory(
         Map<SourcePoint, Long> advanceMillis,
         Set<PlanEntry.Version> planVersions) {
     public static CatalogHistory readHistory(LogService log) {
-if (log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic()).join().getFirst().start() > 0) {
-throw new IllegalStateException("a snapshot has replaced the catalog's history; keep a run shorter than an hour");
-}
+        if (log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
+                        .join()
+                        .getFirst()
+                        .start()
+                > 0) {
+            throw new IllegalStateException(
+                    "a snapshot has replaced the catalog's history; keep a run shorter than an hour");
+        }
         SortedMap<Integer, QueryEntry> queries = new TreeMap<>();
         Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
         Map<Long, Long> millisByVersion = readWriteTimes(log);

@@ -1,23 +1,23 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.session.rows.RowEdit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
-import io.bullpen.cluster.coordinator.Coordinator;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.bullpen.environment.log.LogPartition;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.coordinator.Coordinator;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.session.rows.RowEdit;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class CatalogCompactionTest extends ClusterFixture {
     private static final LogPartition CATALOG = Namespace.DEFAULT.getCatalogPartition();
@@ -27,8 +27,8 @@ class CatalogCompactionTest extends ClusterFixture {
         startCluster("2 s");
         execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, label VARCHAR)");
         // The snapshot needs several records.
-RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", "x".repeat(600_000))));
-simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, _ -> {})));
+        RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", "x".repeat(600_000))));
+        simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, _ -> {})));
         cluster.startCoordinator("standby");
         runFeed(3000);
         cluster.getProcess("standby").pause(Duration.ofMinutes(63).toMillis());
@@ -37,7 +37,8 @@ simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -
 
         assertThat(getCatalog().version()).isGreaterThan(100);
         assertThat(countRecords(CATALOG.topic())).isLessThan(10);
-        assertThat(simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT))).isEqualTo(getCatalog());
+        assertThat(simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT)))
+                .isEqualTo(getCatalog());
 
         // The standby's next offset was deleted, and the worker begins at offset 0.
         cluster.getProcess("coordinator").kill();
@@ -66,11 +67,13 @@ simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -
 
         for (long offset = 0; offset <= lastSnapshotOffset; offset++) {
             simulator.awaitResult(client.deleteRecords(CATALOG, offset));
-            assertThat(simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT))).isEqualTo(getCatalog());
+            assertThat(simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT)))
+                    .isEqualTo(getCatalog());
         }
 
         simulator.awaitResult(client.deleteRecords(CATALOG, lastSnapshotOffset + 1));
-        assertThatThrownBy(() -> simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT))).hasStackTraceContaining("no snapshot follows");
+        assertThatThrownBy(() -> simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT)))
+                .hasStackTraceContaining("no snapshot follows");
         cluster.startWorker("new", 1);
         assertThatThrownBy(() -> simulator.runFor(2000)).hasStackTraceContaining("no snapshot follows");
     }
@@ -79,10 +82,13 @@ simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -
     void keepsOneAdvanceBetweenMarksUnlessARecordWasLate() {
         startClusterWithoutQuery("off");
         List<SourcePoint> advances = Stream.of(0, 1)
-                .flatMap(partition -> Stream.of(5, 10, 12, 19, 20).map(offset -> new SourcePoint(partition, offset, offset)))
+                .flatMap(partition ->
+                        Stream.of(5, 10, 12, 19, 20).map(offset -> new SourcePoint(partition, offset, offset)))
                 .toList();
 
-        Catalog catalog = getCatalog().apply(List.of(new CatalogChange.AdvanceWatermarks("events", advances), createMark(10, 0), createMark(20, 1)));
+        Catalog catalog = getCatalog()
+                .apply(List.of(
+                        new CatalogChange.AdvanceWatermarks("events", advances), createMark(10, 0), createMark(20, 1)));
 
         assertThat(catalog.getStream("events").advances())
                 .extracting(advance -> advance.partition() + ":" + advance.offset())
@@ -93,16 +99,24 @@ simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -
     void thinsTheOldMarksOfATopicWithoutRetention() {
         startClusterWithoutQuery("off");
 
-        Catalog catalog = getCatalog().apply(IntStream.rangeClosed(1, 4000).mapToObj(index -> createMark(index, 0)).toList());
+        Catalog catalog = getCatalog()
+                .apply(IntStream.rangeClosed(1, 4000)
+                        .mapToObj(index -> createMark(index, 0))
+                        .toList());
 
-        assertThat(catalog.getStream("events").marks()).extracting(ReplayMark::timeNanos)
-                .hasSize(1100).startsWith(1L).endsWith(3997L, 3998L, 3999L, 4000L)
+        assertThat(catalog.getStream("events").marks())
+                .extracting(ReplayMark::timeNanos)
+                .hasSize(1100)
+                .startsWith(1L)
+                .endsWith(3997L, 3998L, 3999L, 4000L)
                 .anyMatch(timeNanos -> timeNanos > 1 && timeNanos < 100);
     }
 
     /** Returns a mark whose time, offsets and watermarks are {@code position}. Only partition 1 has late records. */
     private static CatalogChange createMark(long position, long lateCount) {
-        List<SourcePoint> points = List.of(new SourcePoint(0, position, position), new SourcePoint(1, position, position, new RecordCounts(0, lateCount, 0)));
+        List<SourcePoint> points = List.of(
+                new SourcePoint(0, position, position),
+                new SourcePoint(1, position, position, new RecordCounts(0, lateCount, 0)));
         return new CatalogChange.AddMark("events", new ReplayMark(2, position, points), List.of(0L, 0L));
     }
 }

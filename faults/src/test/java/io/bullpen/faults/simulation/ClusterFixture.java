@@ -30,18 +30,21 @@ abstract class ClusterFixture {
 
     final Simulator simulator = new Simulator(1);
     final SimulatedCluster cluster;
-final SimulatedLog log;
-final LogService client;
+    final SimulatedLog log;
+    final LogService client;
 
-ClusterFixture() {
-this(1 << 28);
-}
+    ClusterFixture() {
+        this(1 << 28);
+    }
 
-ClusterFixture(long taskHeapBytes) {
-cluster = new SimulatedCluster(simulator, TaskSettings.forHeap(taskHeapBytes, Path.of(System.getProperty("java.io.tmpdir"))).withIntervals(100, 1000));
-log = cluster.getLog();
-client = log.connect(new SimulatedProcess(simulator));
-}
+    ClusterFixture(long taskHeapBytes) {
+        cluster = new SimulatedCluster(
+                simulator,
+                TaskSettings.forHeap(taskHeapBytes, Path.of(System.getProperty("java.io.tmpdir")))
+                        .withIntervals(100, 1000));
+        log = cluster.getLog();
+        client = log.connect(new SimulatedProcess(simulator));
+    }
 
     void startCluster(String idleTimeout) {
         startClusterWithoutQuery(idleTimeout);
@@ -64,12 +67,11 @@ client = log.connect(new SimulatedProcess(simulator));
     }
 
     void appendEvent(int partition, long ageMillis) {
-appendEvent(partition, "k" + partition, ageMillis);
-}
+        appendEvent(partition, "k" + partition, ageMillis);
+    }
 
-void appendEvent(int partition, String name, long ageMillis) {
-        String row =
-                "{\"name\":\"%s\",\"event_time\":%d}".formatted(name, simulator.getEpochMillis() - ageMillis);
+    void appendEvent(int partition, String name, long ageMillis) {
+        String row = "{\"name\":\"%s\",\"event_time\":%d}".formatted(name, simulator.getEpochMillis() - ageMillis);
         log.appendRecord(new LogPartition("events", partition), null, ByteSlice.ofUtf8(row), Map.of());
     }
 

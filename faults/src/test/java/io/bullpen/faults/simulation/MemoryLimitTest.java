@@ -1,11 +1,12 @@
 package io.bullpen.faults.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.Objects;
-import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.catalog.QueryEntry;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Runs with a heap of 20 MiB per task, which allows 8 MiB of state and 1 MiB per step. */
 class MemoryLimitTest extends ClusterFixture {
@@ -17,13 +18,17 @@ class MemoryLimitTest extends ClusterFixture {
     void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() {
         startClusterWithoutQuery("off");
         for (String name : List.of("a", "b", "c", "d", "e", "f")) {
-            execute("CREATE QUERY %s AS SELECT COUNT(*) OVER (PARTITION BY name || '%s' ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events".formatted(name, name));
+            execute(
+                    "CREATE QUERY %s AS SELECT COUNT(*) OVER (PARTITION BY name || '%s' ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events"
+                            .formatted(name, name));
         }
         execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
         appendKeys(3000, 1000);
         runFeed(10_000);
 
-        assertThat(getCatalog().queries().values().stream().map(QueryEntry::suspension).filter(Objects::nonNull))
+        assertThat(getCatalog().queries().values().stream()
+                        .map(QueryEntry::suspension)
+                        .filter(Objects::nonNull))
                 .hasSizeBetween(1, 3)
                 .allMatch(reason -> reason.endsWith("add workers or heap"));
         assertThat(getProgress("small").formatState()).isEqualTo("running");
@@ -62,7 +67,9 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     private long countCommittedRows() {
-        return log.listOffsets("bullpen.results.counts").stream().mapToLong(OffsetRange::end).sum();
+        return log.listOffsets("bullpen.results.counts").stream()
+                .mapToLong(OffsetRange::end)
+                .sum();
     }
 
     private void appendKeys(int keyCount, int keyLength) {

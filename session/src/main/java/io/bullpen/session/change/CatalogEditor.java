@@ -1,7 +1,5 @@
 package io.bullpen.session.change;
 
-import java.util.List;
-
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
@@ -16,6 +14,7 @@ import io.bullpen.session.source.StreamTail;
 import io.bullpen.sql.Statement;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -66,13 +65,14 @@ public final class CatalogEditor {
     }
 
     /** Executes one or more of the first {@code statements} and returns their count, or fails and executes none. */
-public CompletableFuture<Integer> createQueries(List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
-return enqueueStatement(notices, context -> {
-if (statements.getFirst().orReplace()) {
-user.checkOwner(context.catalog(), statements.getFirst().name());
-}
-return new QueryCreation(context, user.name(), sampler, this::getTail).createQueries(statements);
-});
+    public CompletableFuture<Integer> createQueries(
+            List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> {
+            if (statements.getFirst().orReplace()) {
+                user.checkOwner(context.catalog(), statements.getFirst().name());
+            }
+            return new QueryCreation(context, user.name(), sampler, this::getTail).createQueries(statements);
+        });
     }
 
     public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, SessionUser user, Consumer<String> notices) {

@@ -1,7 +1,5 @@
 package io.bullpen.session.change;
 
-import java.util.function.Supplier;
-
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -17,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes the topics of results and side outputs. Only {@code PURGE} deletes a topic that has records. */
@@ -28,15 +26,21 @@ final class OutputTopics {
     private OutputTopics() {}
 
     /** Starts to look up the result topic of query {@code name}, and returns the action that removes an empty one. */
-static Supplier<CompletableFuture<Void>> prepareRemoval(ChangeContext context, String name) {
-String topic = context.namespace().getResultTopic(name);
-CompletableFuture<Optional<TopicDescription>> lookup = context.log().describeTopic(topic);
-return () -> lookup.thenCompose(existing -> existing.isEmpty() ? CompletableFuture.allOf() : deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, name));
-}
+    static Supplier<CompletableFuture<Void>> prepareRemoval(ChangeContext context, String name) {
+        String topic = context.namespace().getResultTopic(name);
+        CompletableFuture<Optional<TopicDescription>> lookup = context.log().describeTopic(topic);
+        return () -> lookup.thenCompose(existing -> existing.isEmpty()
+                ? CompletableFuture.allOf()
+                : deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, name));
+    }
 
-static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
-return context.log().createTopic(context.namespace().getResultTopic(draft.name()), draft.partitionCount(), buildConfiguration(draft.options().retentionMillis()));
-}
+    static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
+        return context.log()
+                .createTopic(
+                        context.namespace().getResultTopic(draft.name()),
+                        draft.partitionCount(),
+                        buildConfiguration(draft.options().retentionMillis()));
+    }
 
     static CompletableFuture<List<Void>> createSideOutputs(ChangeContext context, String table) {
         return Futures.collectAll(listSideOutputs(context.namespace(), table).stream()

@@ -1,28 +1,28 @@
 package io.bullpen.session.change;
 
-import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
-import io.bullpen.session.lookup.CatalogLookup;
-import io.bullpen.session.read.CommittedRows;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.List;
-import io.bullpen.plan.logical.LogicalPlan;
-import java.util.Objects;
-import java.util.Optional;
-import io.bullpen.planner.PlanningContext;
-import io.bullpen.session.lookup.PlanningContexts;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.data.QueryException;
-import io.bullpen.sql.QueryTranslator;
-import io.bullpen.data.SqlState;
-import io.bullpen.sql.SqlText;
-import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.session.source.StartPoints;
-import io.bullpen.sql.Statement;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.lookup.PlanningContexts;
+import io.bullpen.session.read.CommittedRows;
+import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.source.StreamTail;
+import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -53,7 +53,8 @@ final class QueryCreation {
         Statement.CreateQuery first = statements.getFirst();
         Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), first.name());
         if (existing.isPresent() && first.ifNotExists()) {
-            return context.skipStatement("query \"%s\" already exists".formatted(first.name())).thenApply(_ -> 1);
+            return context.skipStatement("query \"%s\" already exists".formatted(first.name()))
+                    .thenApply(_ -> 1);
         }
         if (existing.isPresent() && first.orReplace()) {
             return replaceQuery(first, existing.get()).thenApply(_ -> 1);
@@ -62,7 +63,9 @@ final class QueryCreation {
         for (Statement.CreateQuery statement : statements.subList(1, Math.min(statements.size(), MAX_BATCH_SIZE))) {
             // A later statement that fails ends this batch, and reports its error as the first of the next.
             open = open.thenCompose(added -> added
-                    ? CompletableFuture.completedFuture(statement).thenComposeAsync(this::tryAddQuery, context.executor()).exceptionally(_ -> false)
+                    ? CompletableFuture.completedFuture(statement)
+                            .thenComposeAsync(this::tryAddQuery, context.executor())
+                            .exceptionally(_ -> false)
                     : CompletableFuture.completedFuture(false));
         }
         return open.thenCompose(_ -> startQueries()).thenApply(_ -> versions.size());
@@ -70,8 +73,12 @@ final class QueryCreation {
 
     private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
         LogicalPlan plan = translateQuery(statement.query());
-        return preparePlanning(plan).thenCompose(planning -> QueryReplacement.replaceQuery(context, existing,
-                QueryDraft.planQuery(statement.name(), statement.query(), statement.options(), plan, planning)));
+        return preparePlanning(plan)
+                .thenCompose(planning -> QueryReplacement.replaceQuery(
+                        context,
+                        existing,
+                        QueryDraft.planQuery(
+                                statement.name(), statement.query(), statement.options(), plan, planning)));
     }
 
     /** Returns false if {@code statement} has another stream or start than the batch. */
@@ -83,15 +90,19 @@ final class QueryCreation {
         if (!versions.stream().allMatch(version -> canShareBatch(version.draft(), statement, plan))) {
             return CompletableFuture.completedFuture(false);
         }
-        return preparePlanning(plan).thenCompose(planning -> {
-            QueryDraft provisional = QueryDraft.planOutput(statement.name(), statement.query(), statement.options(), plan, planning);
-            return topicRemoval.get().thenRunAsync(() -> addQuery(provisional, planning), context.executor());
-        }).thenApply(_ -> true);
+        return preparePlanning(plan)
+                .thenCompose(planning -> {
+                    QueryDraft provisional = QueryDraft.planOutput(
+                            statement.name(), statement.query(), statement.options(), plan, planning);
+                    return topicRemoval.get().thenRunAsync(() -> addQuery(provisional, planning), context.executor());
+                })
+                .thenApply(_ -> true);
     }
 
     private static boolean canShareBatch(QueryDraft earlier, Statement.CreateQuery statement, LogicalPlan plan) {
         return !earlier.name().equals(statement.name())
-                && Objects.equals(earlier.options().startNanos(), statement.options().startNanos())
+                && Objects.equals(
+                        earlier.options().startNanos(), statement.options().startNanos())
                 && earlier.plan().findStream().equals(plan.findStream());
     }
 
@@ -106,7 +117,10 @@ final class QueryCreation {
 
     private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan) {
         return sampler.ensureSample(context.catalog(), plan.findStream().name())
-                .thenApplyAsync(_ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan).addQueries(plannedQueries), context.executor());
+                .thenApplyAsync(
+                        _ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan)
+                                .addQueries(plannedQueries),
+                        context.executor());
     }
 
     private LogicalPlan translateQuery(SqlText query) {

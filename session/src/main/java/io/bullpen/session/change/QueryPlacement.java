@@ -19,13 +19,14 @@ final class QueryPlacement {
     private final ChangeContext context;
     private final StreamEntry stream;
     private final List<QueryVersion> versions;
-private final int firstQueryId;
+    private final int firstQueryId;
 
     QueryPlacement(ChangeContext context, List<QueryVersion> versions) {
         this.context = context;
         this.versions = versions;
-        stream = context.catalog().getStream(versions.getFirst().draft().plan().findStream().name());
-        firstQueryId =  context.catalog().nextId();
+        stream = context.catalog()
+                .getStream(versions.getFirst().draft().plan().findStream().name());
+        firstQueryId = context.catalog().nextId();
         findPrimary().ifPresent(Dataflows::checkHealthy);
     }
 
@@ -79,7 +80,8 @@ private final int firstQueryId;
 
     private CompletableFuture<Catalog> continueUnlessRecorded(
             CompletableFuture<Catalog> attempt, Supplier<CompletableFuture<Catalog>> nextAttempt) {
-        return attempt.thenCompose(catalog -> catalog.queries().containsKey(firstQueryId) ? attempt : nextAttempt.get());
+        return attempt.thenCompose(
+                catalog -> catalog.queries().containsKey(firstQueryId) ? attempt : nextAttempt.get());
     }
 
     private CompletableFuture<Catalog> tryJoinAt(DataflowEntry dataflow, long startNanos) {
@@ -102,7 +104,11 @@ private final int firstQueryId;
 
     private CompletableFuture<Catalog> startDataflow(long startNanos, List<SourcePoint> points) {
         DataflowEntry dataflow = Dataflows.createDataflow(
-                context.catalog(), firstQueryId + versions.size(), stream.table().name(), startNanos, points);
+                context.catalog(),
+                firstQueryId + versions.size(),
+                stream.table().name(),
+                startNanos,
+                points);
         return context.recordChanges(QueryVersion.listChanges(versions, context, dataflow, startNanos));
     }
 }

@@ -1,13 +1,12 @@
 package io.bullpen.session.change;
 
-import java.util.List;
-
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ValueText;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +21,13 @@ final class QueryReplacement {
                     CutTimes.Replacement cut = CutTimes.planReplacement(old, draft.plan(), earliestCutNanos);
                     // A version whose output would begin at or after the switch has nothing left to do.
                     long endNanos = cut.switchNanos() > old.outputStartNanos() ? cut.switchNanos() : earliestCutNanos;
-                    QueryVersion successor = QueryVersion.createSuccessor(old, draft, cut.switchNanos(), QueryRemoval.endQuery(old, endNanos));
-return QueryVersion.listChanges(List.of(successor), context, CatalogLookup.getDataflow(context.catalog(), old), cut.startNanos());
+                    QueryVersion successor = QueryVersion.createSuccessor(
+                            old, draft, cut.switchNanos(), QueryRemoval.endQuery(old, endNanos));
+                    return QueryVersion.listChanges(
+                            List.of(successor),
+                            context,
+                            CatalogLookup.getDataflow(context.catalog(), old),
+                            cut.startNanos());
                 })
                 .thenApply(catalog -> {
                     long cutNanos =

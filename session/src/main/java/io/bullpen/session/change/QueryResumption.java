@@ -1,7 +1,5 @@
 package io.bullpen.session.change;
 
-import java.util.List;
-
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -13,6 +11,7 @@ import io.bullpen.planner.Partitioning;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.sql.Statement;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -38,7 +37,8 @@ final class QueryResumption {
                 query.partitionCount());
         long endNanos = Math.max(old.endNanos(), old.outputStartNanos());
         QueryPlacement placement = new QueryPlacement(
-                context, List.of(QueryVersion.createSuccessor(old, draft, endNanos, old.withEnd(old.endNanos(), null))));
+                context,
+                List.of(QueryVersion.createSuccessor(old, draft, endNanos, old.withEnd(old.endNanos(), null))));
         if (statement.options().written().containsKey("start")) {
             return placement.startAtLatest(tails, CompletableFuture.allOf());
         }

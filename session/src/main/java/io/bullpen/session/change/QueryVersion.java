@@ -50,22 +50,35 @@ record QueryVersion(
     }
 
     /** Returns the changes that start {@code versions}, with consecutive IDs, in {@code dataflow}, which may be new. */
-static List<CatalogChange> listChanges(List<QueryVersion> versions, ChangeContext context, DataflowEntry dataflow, long startNanos) {
-List<CatalogChange> changes = new ArrayList<>();
-versions.forEach(version -> changes.addAll(version.predecessorChanges()));
-if (!context.catalog().dataflows().containsKey(dataflow.id())) {
-changes.add(dataflow);
-}
-List<SourcePoint> startPoints = listStartPoints(context, dataflow, startNanos);
-for (int index = 0; index < versions.size(); index++) {
-changes.add(versions.get(index).toEntry(context.catalog().nextId() + index, dataflow, startNanos, startPoints));
-}
-return changes;
-}
+    static List<CatalogChange> listChanges(
+            List<QueryVersion> versions, ChangeContext context, DataflowEntry dataflow, long startNanos) {
+        List<CatalogChange> changes = new ArrayList<>();
+        versions.forEach(version -> changes.addAll(version.predecessorChanges()));
+        if (!context.catalog().dataflows().containsKey(dataflow.id())) {
+            changes.add(dataflow);
+        }
+        List<SourcePoint> startPoints = listStartPoints(context, dataflow, startNanos);
+        for (int index = 0; index < versions.size(); index++) {
+            changes.add(
+                    versions.get(index).toEntry(context.catalog().nextId() + index, dataflow, startNanos, startPoints));
+        }
+        return changes;
+    }
 
-private QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
-return new QueryEntry(draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()), dataflow.id(), QueryEntry.NO_END, topic, draft.sql(), owner, options, limits, Math.max(startNanos, predecessorEndNanos), startPoints, null);
-}
+    private QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
+        return new QueryEntry(
+                draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()),
+                dataflow.id(),
+                QueryEntry.NO_END,
+                topic,
+                draft.sql(),
+                owner,
+                options,
+                limits,
+                Math.max(startNanos, predecessorEndNanos),
+                startPoints,
+                null);
+    }
 
     private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {
         if (startNanos == dataflow.startNanos()) {

@@ -91,9 +91,12 @@ record AggregateSyntax(
         boolean isStar =
                 call.operandCount() == 1 && call.operand(0) instanceof SqlIdentifier identifier && identifier.isStar();
         if (isStar && ((SqlIdentifier) call.operand(0)).names.size() > 1) {
-throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, "a whole row is not a value; write COUNT(*), or name a column");
-}
-return new Arguments(getName(), isStar ? List.of() : call.getOperandList().stream().map(binder).toList());
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "a whole row is not a value; write COUNT(*), or name a column");
+        }
+        return new Arguments(
+                getName(),
+                isStar ? List.of() : call.getOperandList().stream().map(binder).toList());
     }
 
     /**

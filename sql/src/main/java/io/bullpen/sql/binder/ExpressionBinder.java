@@ -142,9 +142,9 @@ final class ExpressionBinder {
 
     private Expression bindOrdinaryCall(SqlCall call) {
         if (call.getFunctionQuantifier() != null) {
-throw context.createUnsupportedError(call, "DISTINCT and ALL apply only to aggregates; remove the keyword");
-}
-boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
+            throw context.createUnsupportedError(call, "DISTINCT and ALL apply only to aggregates; remove the keyword");
+        }
+        boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
         List<Expression> operands = new ArrayList<>();
         for (SqlNode operand : call.getOperandList()) {
             operands.add(
