@@ -62,3 +62,43 @@ An earlier performance page had figures from runs that shared the VM, each on ei
 
 The length of a preloaded run matters more than most optimizations: the same build gives 730,000 events per CPU-second for 50
 million events and 1,115,000 for 304 million. The ten-minute run went from 2.68 cores and 742 ms at aa834cb to 2.13 cores and 594 ms.
+
+## As many worker processes as fit
+
+The question was how many one-thread workers run the main job beside three brokers and the generator on 32 vCPUs and 64 GiB, with
+faults at the full rate. `bullpen bench` could not survive the loss of the leading coordinator, because it polls counters over one
+SQL connection. Connecting through the standby would not help, since a standby only proxies the socket. The client now reconnects.
+The script sends the signals itself, so `bench` needed no new options.
+
+All runs used the engine of e304249. [Performance](../docs/performance.md#many-worker-processes-with-faults) has the latency after each fault.
+
+| run | workers | result |
+| --- | --- | --- |
+| two shared cores, 2,000 events/s | 3 | Timed out on an overloaded machine. The first signal was 70 s late; each began with `cluster status`, which starts a JVM. The script now reads the process IDs beforehand. |
+| two shared cores, 500 events/s | 2 | Every fault was injected, and all 54,705 rows of `basic.sql` equalled the reference. |
+| VM, 160 s | 16 | **Failed** after 100 s, unverified: two brokers filled the 32 GiB of tmpfs. Until then the p99 peaked at 3.1 s after the burst, 3.7 s after the kill and 3.8 s after the pause. The cold start took 36 s. |
+| VM, 135 s | 22 | Equal output, but available memory fell to 788 MiB when the killed nodes restarted. The generator then fell 7.1 s behind, and one event of Kafka's controller took 6.1 s. The cold start took 50 s, and 5 to 7 cores were idle afterwards. |
+| VM, 135 s | 16 | Equal output, with at least 7.1 GiB available. The cold start took 17 s, and 8 to 9 cores were idle afterwards. |
+
+I expected the deletion of old results to bound the logs. In the failed run each broker still grew by about 160 MiB/s, because it frees
+only whole segments of 64 MiB and the results are spread over some 360 partitions. The later runs had 8 MiB segments, a shorter feed
+and a larger tmpfs. A broker then held 6.6 GiB of trades and 8.4 GiB of results after about 115 s.
+
+Memory is the first limit, but CPU is close behind: 22 workers used 12.0 cores and 16 used 8.2, for the same work. Every process compiles
+the same code, and the exchange has more and smaller messages; I did not profile which matters more. A 768 MiB heap was the only size tried.
+
+### The efficiency cases on that VM
+
+These ran once each, to see whether they fit in 64 GiB. The VM has Zen 5 processors, and the earlier ones had Zen 3.
+
+| run | events per CPU-second | least available memory | earlier, at 08e7118 |
+| --- | --- | --- | --- |
+| `scaling-4`, 1,030,947 rows equal | 922,638 | 21 GiB | 1,115,105 |
+| `basic`, 997,266 rows equal | 1,754,181 | 39 GiB | 2,070,965 |
+| Flink on `basic.sql` | 39,180 | 43 GiB | 35,619 |
+| Flink on `standard.sql`, 40 GiB heap | stopped, because memory outside the heap kept growing | 120 MiB | 1,728 |
+| the same, 24 GiB heap | 1,328 | 14 GiB | |
+| the same, 32 GiB heap | 1,546 | 6 GiB | |
+
+A smaller heap costs Flink efficiency, so a ratio from this VM favours Bullpen on `standard.sql`. Bullpen's own figures are 15 to 17%
+lower than before. The commits differ only in the statement parser, `bench-graph` and a constant's name, so the cause is the machine or its load.

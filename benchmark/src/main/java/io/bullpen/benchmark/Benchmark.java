@@ -7,7 +7,6 @@ import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationReport;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,11 +20,10 @@ import java.util.function.Consumer;
 /**
  * Runs workloads on one cluster, and verifies them.
  *
- * @param connection a connection that uses the simple query protocol
  * @param conditions facts about the cluster, for the report
  */
 public record Benchmark(
-        KafkaTarget kafka, Connection connection, ClusterProcesses processes, Map<String, Object> conditions) {
+        KafkaTarget kafka, ClusterClient cluster, ClusterProcesses processes, Map<String, Object> conditions) {
     private static final String SOURCE_COMPRESSION = "lz4";
     private static final int MAX_LISTED_QUERY_COUNT = 12;
 
@@ -34,7 +32,6 @@ public record Benchmark(
             throws SQLException, IOException, InterruptedException {
         try (KafkaLogService log = kafka.openLog(SOURCE_COMPRESSION)) {
             createEmptySource(log, settings.feed().destination());
-            ClusterClient cluster = new ClusterClient(connection);
             cluster.createTables(settings.workload());
             if (settings.comparesStrategies()) {
                 return new StrategyComparison(this, settings, log, progress)

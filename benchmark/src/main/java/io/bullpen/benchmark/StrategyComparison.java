@@ -57,7 +57,7 @@ final class StrategyComparison {
         this.log = log;
         this.progress = progress;
         namespace = benchmark.kafka().namespace();
-        cluster = new ClusterClient(benchmark.connection());
+        cluster = benchmark.cluster();
         sampler = new Sampler(cluster, benchmark.processes());
     }
 

@@ -2,11 +2,16 @@ package io.bullpen.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.benchmark.ClusterClient;
+import io.bullpen.cli.client.SqlConnections;
 import io.bullpen.cli.local.LocalStatus;
 import io.bullpen.cli.local.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +34,7 @@ class LocalClusterTest {
     }
 
     @Test
-    void keepsOutputEqualToReferenceAcrossRescalingAndRestart() throws IOException {
+    void keepsOutputEqualToReferenceAcrossRescalingAndRestart() throws IOException, SQLException {
         cluster.runCommand(
                 "cluster start --workers 2 --threads 1 --worker-heap 384m --no-sync --base-port " + basePort);
         LocalStatus initial = cluster.readStatus();
@@ -59,9 +64,14 @@ class LocalClusterTest {
         cluster.runCommand("cluster start --workers 1");
         assertThat(cluster.readStatus().nodes()).isEqualTo(initial.nodes().subList(0, 3));
 
-        cluster.runCommand("cluster stop");
-        assertThat(cluster.readStatus().nodes()).noneMatch(LocalStatus.Node::running);
-        cluster.runCommand("cluster start");
+        try (var client = new ClusterClient(() -> SqlConnections.openConnection(initial.sql()))) {
+            cluster.runCommand("cluster stop");
+            assertThat(cluster.readStatus().nodes()).noneMatch(LocalStatus.Node::running);
+            cluster.runCommand("cluster start");
+            List<String> queryNames = new ArrayList<>();
+            client.visitRows("SHOW QUERIES", row -> queryNames.add(row.getString("name")));
+            assertThat(queryNames).as("queries after reconnecting").hasSize(3).contains("vwap_000");
+        }
         cluster.runCommand("sql -c", "ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2200-01-01' FORCE");
         assertThat(cluster.runCommand("verify")).contains("equals the reference");
     }

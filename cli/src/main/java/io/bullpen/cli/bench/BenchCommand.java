@@ -2,6 +2,7 @@ package io.bullpen.cli.bench;
 
 import io.bullpen.benchmark.Benchmark;
 import io.bullpen.benchmark.BenchmarkSettings;
+import io.bullpen.benchmark.ClusterClient;
 import io.bullpen.benchmark.ClusterProcesses;
 import io.bullpen.benchmark.Report;
 import io.bullpen.benchmark.Workload;
@@ -20,7 +21,6 @@ import io.bullpen.generator.options.Parallelism;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -160,20 +160,24 @@ public final class BenchCommand implements Callable<Integer> {
             return LocalBenchmark.runWorkload(new LocalCluster(dataDirectory), settings, progress);
         }
         if (sqlUrl != null) {
-            ClusterTopology remote = topology.applyTo(ClusterTopology.createDefault());
-            if (remote.externalKafka() == null) {
-                throw new CommandException("--url needs the brokers of that cluster; pass --kafka");
-            }
-            try (Connection connection = SqlConnections.openConnection(sqlUrl)) {
-                return new Benchmark(
-                                LocalBenchmark.readKafkaTarget(remote), connection, ClusterProcesses.REMOTE, Map.of())
-                        .runWorkload(settings, progress);
-            }
+            return runOnRemoteCluster(sqlUrl, settings, progress);
         }
         try (TemporaryCluster cluster = new TemporaryCluster()) {
             progress.accept("Starting a temporary cluster");
             progress.accept("SQL at " + cluster.startNodes(topology).sql());
             return cluster.runWorkload(settings, progress);
+        }
+    }
+
+    private Report runOnRemoteCluster(String url, BenchmarkSettings settings, Consumer<String> progress)
+            throws IOException, SQLException, InterruptedException {
+        ClusterTopology remote = topology.applyTo(ClusterTopology.createDefault());
+        if (remote.externalKafka() == null) {
+            throw new CommandException("--url needs the brokers of that cluster; pass --kafka");
+        }
+        try (var client = new ClusterClient(() -> SqlConnections.openConnection(url))) {
+            return new Benchmark(LocalBenchmark.readKafkaTarget(remote), client, ClusterProcesses.REMOTE, Map.of())
+                    .runWorkload(settings, progress);
         }
     }
 

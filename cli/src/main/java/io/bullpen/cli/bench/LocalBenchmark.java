@@ -2,6 +2,7 @@ package io.bullpen.cli.bench;
 
 import io.bullpen.benchmark.Benchmark;
 import io.bullpen.benchmark.BenchmarkSettings;
+import io.bullpen.benchmark.ClusterClient;
 import io.bullpen.benchmark.ClusterProcesses;
 import io.bullpen.benchmark.KafkaTarget;
 import io.bullpen.benchmark.Report;
@@ -14,6 +15,7 @@ import io.bullpen.cli.local.LocalCluster;
 import io.bullpen.cli.local.LocalStatus;
 import io.bullpen.cli.local.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -33,10 +35,10 @@ final class LocalBenchmark {
                 listProcesses(status, Role.WORKER),
                 listProcesses(status, Role.COORDINATOR),
                 listProcesses(status, Role.BROKER));
-        try (Connection connection = SqlConnections.openConnection(status.sql())) {
+        try (var client = new ClusterClient(() -> connectToLeader(cluster))) {
             return new Benchmark(
                             readKafkaTarget(cluster.readTopology()),
-                            connection,
+                            client,
                             processes,
                             describeTopology(cluster.readTopology()))
                     .runWorkload(settings, progress);
@@ -49,6 +51,14 @@ final class LocalBenchmark {
                 topology.resolveKafka(),
                 PropertiesFile.readProperties(access.kafkaConfig()),
                 new Namespace(access.prefix()));
+    }
+
+    private static Connection connectToLeader(LocalCluster cluster) {
+        try {
+            return SqlConnections.openConnection(cluster.readStatus().sql());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private static List<ProcessHandle> listProcesses(LocalStatus status, Role role) {
