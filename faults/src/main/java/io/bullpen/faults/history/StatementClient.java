@@ -110,7 +110,7 @@ public final class StatementClient implements AutoCloseable {
         // The timeout grows with the outage, so that a slow cluster is not taken for an unavailable one.
         long timeoutSeconds = Math.clamp((startMillis - lastSuccessfulStartMillis) / 1000, 3, 60);
         try (Connection connection = SqlConnections.openConnection(url + "&socketTimeout=" + timeoutSeconds)) {
-            new ClusterClient(connection).executeStatements(List.of(sql));
+            new ClusterClient(() -> connection).executeStatements(List.of(sql));
             acknowledged.add(new Acknowledged(sql, System.currentTimeMillis(), effect));
             lastSuccessfulStartMillis = startMillis;
             return true;

@@ -196,7 +196,7 @@ final class ClusterObserver implements AutoCloseable {
     private void visitRows(String query, ClusterClient.RowVisitor visitor) throws SQLException {
         try (Connection connection =
                 SqlConnections.openConnection(cluster.listSqlUrls().getFirst() + "&socketTimeout=20")) {
-            new ClusterClient(connection).visitRows(query, visitor);
+            new ClusterClient(() -> connection).visitRows(query, visitor);
         }
     }
 

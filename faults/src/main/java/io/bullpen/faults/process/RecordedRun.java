@@ -95,7 +95,7 @@ final class RecordedRun {
             printProgress("the feed has ended, with %d aborted transactions".formatted(feed.getAbortedCount()));
 
             try (Connection connection = openConnection()) {
-                new ClusterClient(connection).advanceWatermark(workload.stream(), end.plus(FINAL_WATERMARK_LEAD));
+                new ClusterClient(() -> connection).advanceWatermark(workload.stream(), end.plus(FINAL_WATERMARK_LEAD));
             }
             observer.awaitCommittedTime(end.plus(FINAL_WATERMARK_LEAD));
             observer.awaitHealthyBrokers();
@@ -116,7 +116,7 @@ final class RecordedRun {
 
     private Set<String> createQueries() throws IOException, SQLException {
         try (Connection connection = openConnection()) {
-            ClusterClient client = new ClusterClient(connection);
+            ClusterClient client = new ClusterClient(() -> connection);
             client.createTables(workload);
             client.executeStatements(List.of(
                     StatementClient.CREATE_PROBE_TABLE,
