@@ -37,7 +37,7 @@ final class DataflowMerger {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataflowMerger.class);
     private static final int POLL_MILLIS = 25;
     private static final long MAX_LAG_NANOS = 500_000_000;
-    private static final int MAX_DEFERRAL_MILLIS = 60_000;
+    private static final int MAX_DEFERRAL_MILLIS = 180_000;
     private static final int FIRST_TIMEOUT_MILLIS = 1000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 

@@ -28,8 +28,8 @@ class MergeDeferralTest extends ClusterFixture {
     }
 
     @Test
-    void startsMergeAfterAMinuteIfLatencyStaysHigh() {
-        assertThat(runFeedUntilMergeStarts(60_000)).isFalse();
+    void startsMergeAfterThreeMinutesIfLatencyStaysHigh() {
+        assertThat(runFeedUntilMergeStarts(180_000)).isFalse();
         assertThat(runFeedUntilMergeStarts(10_000)).isTrue();
     }
 
