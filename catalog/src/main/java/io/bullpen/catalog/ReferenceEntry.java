@@ -28,8 +28,16 @@ public record ReferenceEntry(ReferenceTable table, List<Change> changes) impleme
 
     /** Computes the version that a row with event time {@code timeNanos} joins. */
     public ReferenceRows computeRows(long timeNanos) {
-        Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>();
-        for (Change change : listEffectiveChanges(timeNanos)) {
+        return applyChanges(new ReferenceRows(Map.of()), listEffectiveChanges(timeNanos));
+    }
+
+    /** Returns the version that {@code laterChanges} produce from {@code base}. It shares the unchanged rows. */
+    public ReferenceRows applyChanges(ReferenceRows base, List<Change> laterChanges) {
+        Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>(base.rowsByPrimaryKey());
+        for (Change change : laterChanges) {
+            if (change.truncate()) {
+                rows.clear();
+            }
             change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(extractKey(row)));
             change.upsertedRows().stream().map(this::parseRow).forEach(row -> rows.put(extractKey(row), row));
         }

@@ -194,6 +194,8 @@ final class DataflowMerger {
                     primary.id(),
                     term.getElapsedMillis() - proposedMillis);
             failureCount = 0;
+            // Heartbeats have yet to show the latency that this merge causes.
+            nextAttemptMillis = term.getElapsedMillis() + FIRST_BACKOFF_MILLIS;
             return List.of(new CatalogChange.CompleteMerge(
                     primary.id(), new Merge(merge.sourceId(), merge.timeNanos(), checkpoint)));
         });

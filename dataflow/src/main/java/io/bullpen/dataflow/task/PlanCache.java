@@ -58,10 +58,23 @@ public final class PlanCache {
                     .filter(change -> change.timeNanos() <= timeNanos)
                     .toList();
             ReferenceEntry version = new ReferenceEntry(entry.table(), applied);
-            rowsByTable.put(
-                    entry.table().name(), computeIfAbsent(versions, version, _ -> entry.computeRows(timeNanos)));
+            rowsByTable.put(entry.table().name(), computeIfAbsent(versions, version, this::computeRows));
         }
         return rowsByTable;
+    }
+
+    /** Continues from a cached version if there is one, because output waits while a whole table is parsed. */
+    private ReferenceRows computeRows(ReferenceEntry version) {
+        List<ReferenceEntry.Change> changes = version.changes();
+        for (Map.Entry<ReferenceEntry, ReferenceRows> cached :
+                versions.reversed().entrySet()) {
+            int count = cached.getKey().changes().size();
+            if (count < changes.size()
+                    && cached.getKey().equals(new ReferenceEntry(version.table(), changes.subList(0, count)))) {
+                return version.applyChanges(cached.getValue(), changes.subList(count, changes.size()));
+            }
+        }
+        return version.computeRows(Long.MAX_VALUE);
     }
 
     private static <K, V> V computeIfAbsent(SequencedMap<K, V> cache, K key, Function<K, V> compute) {

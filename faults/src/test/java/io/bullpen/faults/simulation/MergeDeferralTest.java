@@ -28,6 +28,21 @@ class MergeDeferralTest extends ClusterFixture {
     }
 
     @Test
+    void pausesBetweenTwoMerges() {
+        runFeed(5000);
+        execute("CREATE QUERY other WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+        assertThat(getCatalog().dataflows()).hasSize(3);
+        assertThat(simulator.runUntil(() -> getCatalog().dataflows().size() < 3, 10_000))
+                .isTrue();
+
+        assertThat(simulator.runUntil(() -> getCatalog().dataflows().size() == 1, 1900))
+                .isFalse();
+        assertThat(simulator.runUntil(() -> getCatalog().dataflows().size() == 1, 2000))
+                .isTrue();
+    }
+
+    @Test
     void startsMergeAfterThreeMinutesIfLatencyStaysHigh() {
         assertThat(runFeedUntilMergeStarts(180_000)).isFalse();
         assertThat(runFeedUntilMergeStarts(10_000)).isTrue();
