@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import java.util.LinkedHashSet;
-
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -18,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 /** Writes each commit as one Kafka transaction. */
 final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private final TransactionCoordinatorClient coordinator;
-    private final LeaderEpochTracker epochs;
     private final String commitAction;
     private ProducerIdentity producer;
 
@@ -27,7 +24,6 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
         super(session, encoder);
         commitAction = "commit a transaction of \"%s\"".formatted(transactionalId);
         coordinator = new TransactionCoordinatorClient(session, transactionalId);
-        epochs = new LeaderEpochTracker(session);
         producer = coordinator.initializeProducer();
     }
 
@@ -38,18 +34,15 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     }
 
     private Map<LogPartition, OffsetRange> writeTransaction(BatchSet batches) {
-        Set<LogPartition> partitions = new LinkedHashSet<>(batches.getBatches().keySet());
-        // A transaction begins with its first partition, and the coordinator refuses to commit one that has not begun.
-        if (partitions.isEmpty()) {
-            return Map.of();
-        }
-        boolean hasEmptyPartitions = partitions.addAll(epochs.listOutdated(partitions));
-        if (hasEmptyPartitions || session.getMetadata().countKnownLeaders(partitions) > 1) {
+        Set<LogPartition> partitions = batches.getBatches().keySet();
+        if (session.getMetadata().countKnownLeaders(partitions) > 1) {
             coordinator.addPartitions(producer, partitions);
         }
         Map<LogPartition, OffsetRange> offsets = new BatchSender(session, producer).sendBatches(batches);
-        producer = coordinator.commitTransaction(producer);
-        epochs.recordWrites(partitions);
+        // A transaction begins with its first record, and the coordinator refuses to commit one that has not begun.
+        if (!offsets.isEmpty()) {
+            producer = coordinator.commitTransaction(producer);
+        }
         return offsets;
     }
 }

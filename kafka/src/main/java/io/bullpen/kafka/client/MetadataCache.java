@@ -1,7 +1,5 @@
 package io.bullpen.kafka.client;
 
-import java.util.Objects;
-
 import io.bullpen.environment.log.LogPartition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -134,17 +132,6 @@ public final class MetadataCache {
             throw new LeaderNotAvailableException("partition %s has no leader".formatted(partition));
         }
         return leader;
-    }
-
-    /** Returns true if {@link #getLeader} would not throw. */
-    public boolean hasLeader(LogPartition partition) {
-        PartitionLeader leader = leaders.get(partition);
-        return leader != null && validPartitions.contains(partition) && !leader.broker().isEmpty();
-    }
-
-    /** Returns the leader epoch that {@code partition} had when it was last loaded. */
-    public int getKnownEpoch(LogPartition partition) {
-        return Objects.requireNonNull(leaders.get(partition)).epoch();
     }
 
     private static List<String> listTopics(Stream<LogPartition> partitions) {
