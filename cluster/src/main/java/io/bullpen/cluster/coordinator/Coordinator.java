@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     private final LeaderEntry identity;
     private final NodeEnvironment environment;
+    private final Executor planningThread;
     private final Scope scope;
     private final CatalogLog catalogLog;
     private final StatisticsStore statistics = new StatisticsStore();
@@ -41,8 +43,14 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private volatile @Nullable Leader leader;
     private @Nullable Scope term;
 
-    /** {@code sqlAddress} is the {@code host:port} to which standbys forward SQL clients while this node leads. */
-    public Coordinator(String id, String sqlAddress, NodeEnvironment environment) {
+    /**
+     * Creates a standby.
+     *
+     * @param sqlAddress the {@code host:port} to which standbys forward SQL clients while this node leads
+     * @param planningThread compares plans, which on the control thread would delay holds and lease renewals
+     */
+    public Coordinator(String id, String sqlAddress, NodeEnvironment environment, Executor planningThread) {
+        this.planningThread = planningThread;
         identity = new LeaderEntry(id, environment.transport().getAddress(), sqlAddress);
         this.environment = environment;
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
@@ -184,7 +192,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         LatencyMonitor latency = new LatencyMonitor(this, newTerm);
         latency.start();
         new PlanAdapter(this, samples, latency, newTerm).start();
-        new StrategyAdapter(this, newTerm).start();
+        new StrategyAdapter(this, newTerm, planningThread).start();
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();

@@ -6,28 +6,27 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.statistics.SampleAnalyzer;
 import io.bullpen.statistics.StreamSample;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Holds the latest sample of each stream, and what the planner has computed from it. Any thread may call it. */
+/** Holds the latest sample of each stream, and what the planner has computed from it. Any thread may call it, and only {@link #analyzeStream} blocks. */
 public final class StatisticsStore {
-    private final Map<String, StoredSample> samplesByTable = new HashMap<>();
-    private final Map<String, Analysis> analysesByTable = new HashMap<>();
+    private final Map<String, StoredSample> samplesByTable = new ConcurrentHashMap<>();
+    private final Map<String, Analysis> analysesByTable = new ConcurrentHashMap<>();
 
     private record StoredSample(StreamSample sample, String topicId, long epochMillis) {}
 
-    private record Analysis(Map<String, ReferenceEntry> references, StreamStatistics statistics) {}
+    private record Analysis(StreamSample sample, Map<String, ReferenceEntry> references, StreamStatistics statistics) {}
 
-    public synchronized void putSample(StreamEntry stream, StreamSample sample, long epochMillis) {
+    public void putSample(StreamEntry stream, StreamSample sample, long epochMillis) {
         samplesByTable.put(stream.table().name(), new StoredSample(sample, stream.topicId(), epochMillis));
-        analysesByTable.remove(stream.table().name());
     }
 
     /** Returns the sample of {@code stream}, unless it was taken before {@code minEpochMillis}. */
-    public synchronized Optional<StreamSample> findSample(StreamEntry stream, long minEpochMillis) {
+    public Optional<StreamSample> findSample(StreamEntry stream, long minEpochMillis) {
         return Optional.ofNullable(samplesByTable.get(stream.table().name()))
                 .filter(stored -> stored.epochMillis() >= minEpochMillis
                         && stored.topicId().equals(stream.topicId()))
@@ -50,9 +49,11 @@ public final class StatisticsStore {
         Analysis analysis = analysesByTable.get(table);
         Map<String, ReferenceEntry> references = catalog.references();
         if (analysis == null
+                || !analysis.sample().equals(sample)
                 || analysis.statistics().taskCount() != taskCount
                 || !analysis.references().equals(references)) {
             analysis = new Analysis(
+                    sample,
                     references,
                     SampleAnalyzer.analyzeSample(
                             sample,
@@ -65,7 +66,7 @@ public final class StatisticsStore {
         return analysis.statistics();
     }
 
-    synchronized void retainTables(Set<String> names) {
+    void retainTables(Set<String> names) {
         samplesByTable.keySet().retainAll(names);
         analysesByTable.keySet().retainAll(names);
     }

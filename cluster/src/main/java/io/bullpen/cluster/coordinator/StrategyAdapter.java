@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,17 +25,19 @@ final class StrategyAdapter {
 
     private final ClusterControl control;
     private final Scope term;
+    private final Executor planningThread;
 
-    StrategyAdapter(ClusterControl control, Scope term) {
+    StrategyAdapter(ClusterControl control, Scope term, Executor planningThread) {
         this.control = control;
         this.term = term;
+        this.planningThread = planningThread;
     }
 
     void start() {
         term.repeatWithDelay(
                 REVISION_INTERVAL_MILLIS,
                 () -> CompletableFuture.completedFuture(control.getCatalog())
-                        .thenCompose(this::reviseNextDataflow)
+                        .thenComposeAsync(this::reviseNextDataflow, planningThread)
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
                                 LOGGER.warn("The strategies were not revised: {}", failure.toString());

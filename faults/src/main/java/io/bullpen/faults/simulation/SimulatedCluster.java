@@ -66,7 +66,8 @@ public final class SimulatedCluster {
 
     public void startCoordinator(String name) {
         NodeEnvironment environment = replaceProcess(name);
-        Coordinator coordinator = new Coordinator(name, name, environment);
+        Coordinator coordinator =
+                new Coordinator(name, name, environment, getProcess(name).createThread());
         InstantSource clock = () -> Instant.ofEpochMilli(simulator.getEpochMillis());
         CatalogEditor editor = new CatalogEditor(
                 coordinator,

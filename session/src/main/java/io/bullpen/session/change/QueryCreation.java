@@ -116,11 +116,13 @@ final class QueryCreation {
     }
 
     private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan) {
-        return sampler.ensureSample(context.catalog(), plan.findStream().name())
-                .thenApplyAsync(
-                        _ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan)
-                                .addQueries(plannedQueries),
-                        context.executor());
+        CompletableFuture<?> sample = versions.isEmpty()
+                ? sampler.ensureSample(context.catalog(), plan.findStream().name())
+                : CompletableFuture.allOf();
+        return sample.thenApplyAsync(
+                _ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan)
+                        .addQueries(plannedQueries),
+                context.executor());
     }
 
     private LogicalPlan translateQuery(SqlText query) {
