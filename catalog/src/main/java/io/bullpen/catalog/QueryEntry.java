@@ -31,29 +31,6 @@ public record QueryEntry(
         implements CatalogChange {
     public static final long NO_END = Long.MAX_VALUE;
 
-    /** Creates a first version with the default limits. */
-    public QueryEntry(
-            StandingQuery query,
-            int dataflowId,
-            long endNanos,
-            String topic,
-            String sql,
-            String owner,
-            SortedMap<String, String> options) {
-        this(
-                query,
-                dataflowId,
-                endNanos,
-                topic,
-                sql,
-                owner,
-                options,
-                QueryLimits.DEFAULT,
-                query.startNanos(),
-                List.of(),
-                null);
-    }
-
     /** Returns true if this version is neither dropped nor succeeded by another. */
     public boolean isCurrent() {
         return endNanos == NO_END || suspension != null;

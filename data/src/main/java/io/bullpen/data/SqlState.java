@@ -2,7 +2,6 @@ package io.bullpen.data;
 
 /** The PostgreSQL error codes that Bullpen reports. */
 public enum SqlState {
-    CONNECTION_FAILURE("08006"),
     PROTOCOL_VIOLATION("08P01"),
     FEATURE_NOT_SUPPORTED("0A000"),
     NUMERIC_VALUE_OUT_OF_RANGE("22003"),

@@ -6,6 +6,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
@@ -77,7 +78,17 @@ public final class StoredInput {
         StandingQuery query =
                 new StandingQuery(catalog.nextId(), name, plan, startNanos, Strategy.KEY, DataFormat.JSON, 2);
         applyChange(new QueryEntry(
-                query, 0, endNanos, Namespace.DEFAULT.getResultTopic(name), sql, "owner", new TreeMap<>()));
+                query,
+                0,
+                endNanos,
+                Namespace.DEFAULT.getResultTopic(name),
+                sql,
+                "owner",
+                new TreeMap<>(),
+                QueryLimits.DEFAULT,
+                startNanos,
+                List.of(),
+                null));
     }
 
     public void appendTrade(int partition, String symbol, int price, long timeMillis) {

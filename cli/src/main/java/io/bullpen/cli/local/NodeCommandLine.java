@@ -1,15 +1,11 @@
 package io.bullpen.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.bullpen.cli.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,13 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Derives the JVM options and the arguments of one node. */
 record NodeCommandLine(ClusterTopology topology, LocalNode node) {
     private static final long MIN_HEAP_MEBIBYTES = 384;
-    private static final String AFFINITY_FIELD = "Cpus_allowed:";
 
     /** The options in {@code BULLPEN_<ROLE>_JAVA_OPTIONS} come last, so they prevail. */
     List<String> listJavaOptions() {
@@ -55,41 +48,6 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Returns the command that precedes {@code java}. The JVM then sizes its own threads for the pinned cores. */
-    List<String> listLauncher() {
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        int threadCount = topology.resolveThreadCount();
-        int spareCount = coreCount - topology.workerCount() * threadCount;
-        if (!topology.pinWorkers() || (node.role() != Role.WORKER && spareCount == 0)) {
-            return List.of();
-        }
-        if (spareCount < 0) {
-            throw new CommandException("--pin-workers needs %d cores, but there are %d; lower --workers or --threads"
-                    .formatted(coreCount - spareCount, coreCount));
-        }
-        int firstCore = node.role() == Role.WORKER ? spareCount + node.index() * threadCount : 0;
-        int endCore = node.role() == Role.WORKER ? firstCore + threadCount : spareCount;
-        return List.of(
-                "taskset", "--cpu-list", String.join(",", readAllowedCores().subList(firstCore, endCore)));
-    }
-
-    /** Returns the cores in this process's affinity mask, which need not begin with core 0. */
-    private static List<String> readAllowedCores() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-            String field = lines.filter(line -> line.startsWith(AFFINITY_FIELD))
-                    .findFirst()
-                    .orElseThrow();
-            var mask = new BigInteger(
-                    field.substring(AFFINITY_FIELD.length()).strip().replace(",", ""), 16);
-            return IntStream.range(0, mask.bitLength())
-                    .filter(mask::testBit)
-                    .mapToObj(Integer::toString)
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException("--pin-workers needs /proc/self/status, which Linux provides", e);
         }
     }
 

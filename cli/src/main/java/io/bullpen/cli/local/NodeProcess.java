@@ -31,7 +31,7 @@ record NodeProcess(LocalNode node, Path directory) {
         String token = "-Dbullpen.process=" + UUID.randomUUID();
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), token));
-        command.addAll(0, commandLine.listLauncher());
+        command.addAll(0, new CorePinning(topology, node).listLauncher());
         command.addAll(commandLine.listJavaOptions());
         command.add(BullpenCommand.class.getName());
         command.addAll(commandLine.listArguments());

@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Checkpoint;
-import io.bullpen.catalog.Json;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteReader;
@@ -31,15 +30,10 @@ public final class CheckpointStore {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
-    private static final Json JSON = new Json();
-
     private final TaskContext context;
     private final LogWriter writer;
     private final String topic;
     private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
-
-    /** The contents of a {@link Checkpoint.IndexFile}. */
-    private record Index(List<List<Checkpoint.StateFile>> taskStates) {}
 
     CheckpointStore(TaskContext context, LogWriter writer) {
         this.context = context;
@@ -63,7 +57,7 @@ public final class CheckpointStore {
 
     /** Stores a list of state files, after this task's own state file is durable. */
     CompletableFuture<Checkpoint.StateFile> writeIndexFile(List<List<Checkpoint.StateFile>> taskStates) {
-        return commitFile("index", List.of(JSON.encodeValue(new Index(taskStates))));
+        return commitFile("index", List.of(new StateIndex(taskStates).encodeIndex()));
     }
 
     /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */

@@ -48,13 +48,6 @@ public final class ExactMoments {
         }
     }
 
-    /** Adds the values of another instance if {@code sign} is 1, and removes them if {@code sign} is -1. */
-    public void addMoments(ExactMoments other, int sign) {
-        count += sign * other.count;
-        sum.addMultiple(other.sum, sign, 0);
-        squares.addMultiple(other.squares, sign, 0);
-    }
-
     public void clear() {
         count = 0;
         sum.clear();

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.condition.OS;
 
 /** Starts processes with the launchers of {@code --pin-workers}, and asks the kernel for their cores. */
 @EnabledOnOs(OS.LINUX)
-class NodeCommandLineTest {
+class CorePinningTest {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
     @Test
@@ -60,7 +60,7 @@ class NodeCommandLineTest {
     }
 
     private static List<String> listLauncher(ClusterTopology topology, Role role, int index) {
-        return new NodeCommandLine(topology, topology.listNodes(role).get(index)).listLauncher();
+        return new CorePinning(topology, topology.listNodes(role).get(index)).listLauncher();
     }
 
     /** Returns the cores of a process that {@code launcher} starts. The kernel lists them as in {@code 0-3,6}. */
