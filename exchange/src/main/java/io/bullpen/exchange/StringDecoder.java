@@ -43,11 +43,8 @@ final class StringDecoder {
 
     /** Reads the new strings of a message, and returns the dictionary code of each channel code. */
     int[] readStrings(int task, ByteReader source) {
-        int knownCount = source.readVarintAsInt();
-        if (knownCount == StringEncoder.SELF_CONTAINED) {
-            return internStrings(source, new int[1], 0, source.readVarintAsInt());
-        }
         Channel channel = channelsBySender.computeIfAbsent(task, _ -> new Channel());
+        int knownCount = source.readVarintAsInt();
         knownBytes -= channel.knownBytes;
         if (knownCount == 0) {
             channel = new Channel();
@@ -56,23 +53,14 @@ final class StringDecoder {
             throw new IllegalStateException(
                     "task " + task + " has sent " + knownCount + " strings, but " + channel.codeCount + " arrived");
         }
-        int newCount = source.readVarintAsInt();
-        int remainingBytes = source.getRemaining();
-        channel.codeCount += newCount;
-        channel.codes = internStrings(source, channel.codes, knownCount, channel.codeCount);
-        channel.knownBytes +=
-                remainingBytes - source.getRemaining() + (long) newCount * StringEncoder.ENTRY_OVERHEAD_BYTES;
+        channel.codeCount += source.readVarintAsInt();
+        channel.codes = IntArrays.grow(channel.codes, channel.codeCount);
+        for (int i = knownCount; i < channel.codeCount; i++) {
+            ByteSlice text = source.readSlice();
+            channel.codes[i] = dictionary.intern(text.array(), text.offset(), text.length());
+            channel.knownBytes += text.length() + StringEncoder.ENTRY_OVERHEAD_BYTES;
+        }
         knownBytes += channel.knownBytes;
         return channel.codes;
-    }
-
-    /** Returns {@code knownCodes}, or a longer copy, with the codes of the next strings at {@code [start, end)}. */
-    private int[] internStrings(ByteReader source, int[] knownCodes, int start, int end) {
-        int[] codes = IntArrays.grow(knownCodes, end);
-        for (int i = start; i < end; i++) {
-            ByteSlice text = source.readSlice();
-            codes[i] = dictionary.intern(text.array(), text.offset(), text.length());
-        }
-        return codes;
     }
 }

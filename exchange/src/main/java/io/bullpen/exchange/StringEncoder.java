@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the strings of a column by <em>channel codes</em>, which number the strings that one task has received.
@@ -21,20 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A channel restarts with no known strings when the input dictionary is replaced, or when it exceeds its share of
  * {@link #MAX_KNOWN_BYTES}. That bounds the memory on both sides, and costs only sending strings again.
- *
- * <p>A small frame of short strings is {@link #SELF_CONTAINED}. Among hundreds of tasks most frames are small, and sending
- * their strings again costs less than the cache misses on a channel per pair of tasks.
  */
 final class StringEncoder {
     /** The memory that is attributed to a known string in addition to its bytes. */
     static final int ENTRY_OVERHEAD_BYTES = 32;
 
-    /** The known string count of a frame that numbers its own strings, and leaves its channel unchanged. */
-    static final int SELF_CONTAINED = -1;
-
     private static final int MAX_KNOWN_BYTES = 64 << 20;
-    private static final int MAX_SELF_CONTAINED_ROWS = 48;
-    private static final int MAX_SELF_CONTAINED_STRING_BYTES = 32;
 
     private final Int2ObjectMap<Channel> channelsByReceiver = new Int2ObjectOpenHashMap<>();
     private final int maxChannelBytes;
@@ -71,46 +62,27 @@ final class StringEncoder {
 
     /** Replaces the words of {@code rows} by channel codes, and writes the strings that are new to {@code task}. */
     void encodeStrings(int task, Vector rows, int rowCount, ByteWriter target) {
-        if (!rows.getDictionary().equals(dictionary) || lastChannelId == Integer.MAX_VALUE) {
+        if (!rows.getDictionary().equals(dictionary)) {
             replaceDictionary(rows.getDictionary());
         }
-        newCodes.clear();
-        if (rowCount <= MAX_SELF_CONTAINED_ROWS && dictionary.getMaxLength() <= MAX_SELF_CONTAINED_STRING_BYTES) {
-            target.writeVarint(SELF_CONTAINED);
-            translateCodes(++lastChannelId, null, rows, rowCount);
-            writeNewStrings(target);
-        } else {
-            Channel channel = openChannel(task);
-            target.writeVarint(channel.codes.size());
-            translateCodes(channel.id, channel.codes, rows, rowCount);
-            channel.knownBytes += writeNewStrings(target);
-        }
-    }
-
-    private Channel openChannel(int task) {
         Channel channel = channelsByReceiver.get(task);
         if (channel == null || channel.knownBytes > maxChannelBytes) {
             channel = new Channel(++lastChannelId);
             channelsByReceiver.put(task, channel);
         }
-        return channel;
-    }
-
-    /** Returns the memory that is attributed to the strings. */
-    private long writeNewStrings(ByteWriter target) {
-        long byteCount = 0;
+        target.writeVarint(channel.codes.size());
+        newCodes.clear();
+        translateCodes(channel, rows, rowCount);
         target.writeVarint(newCodes.size());
         for (int i = 0; i < newCodes.size(); i++) {
             int code = newCodes.getInt(i);
             target.writeVarint(dictionary.getLength(code));
             target.writeBytes(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
-            byteCount += dictionary.getLength(code) + ENTRY_OVERHEAD_BYTES;
+            channel.knownBytes += dictionary.getLength(code) + ENTRY_OVERHEAD_BYTES;
         }
-        return byteCount;
     }
 
-    /** {@code knownCodes} is null for a self-contained frame, which has a {@code channelId} of its own. */
-    private void translateCodes(int channelId, @Nullable Int2IntOpenHashMap knownCodes, Vector rows, int rowCount) {
+    private void translateCodes(Channel channel, Vector rows, int rowCount) {
         recentUses = LongArrays.grow(recentUses, dictionary.size());
         long[] uses = recentUses;
         long[] words = rows.getWords();
@@ -120,9 +92,7 @@ final class StringEncoder {
         }
         for (int row = 0; row < rowCount; row++) {
             long use = uses[(int) words[row]];
-            words[row] = (int) (use >>> Integer.SIZE) == channelId
-                    ? (int) use
-                    : assignCode(channelId, knownCodes, (int) words[row]);
+            words[row] = (int) (use >>> Integer.SIZE) == channel.id ? (int) use : assignCode(channel, (int) words[row]);
         }
     }
 
@@ -142,13 +112,14 @@ final class StringEncoder {
         return true;
     }
 
-    private int assignCode(int channelId, @Nullable Int2IntOpenHashMap knownCodes, int code) {
-        int nextCode = knownCodes == null ? newCodes.size() : knownCodes.size();
-        int channelCode = knownCodes == null ? nextCode : knownCodes.computeIfAbsent(code, _ -> nextCode);
+    private int assignCode(Channel channel, int code) {
+        int nextCode = channel.codes.size();
+        int channelCode = channel.codes.getOrDefault(code, nextCode);
         if (channelCode == nextCode) {
+            channel.codes.put(code, channelCode);
             newCodes.add(code);
         }
-        recentUses[code] = ((long) channelId << Integer.SIZE) + channelCode;
+        recentUses[code] = ((long) channel.id << Integer.SIZE) + channelCode;
         return channelCode;
     }
 
