@@ -103,6 +103,7 @@ final class ExchangeReceiver {
         batchRows.clear();
         scratch = IntArrays.grow(scratch, rowCount, 0);
         int slicedRowCount = sliceRouter == null ? 0 : sliceRouter.partitionRows(order, rowCount, scratch);
+        // A task has few split keys, unless every row is sliced.
         addBatches(order, 0, slicedRowCount, slicedRowCount == rowCount ? keyCount : 1);
         slicedBatchCount = batchRows.size();
         addBatches(order, slicedRowCount, rowCount, keyCount);

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies key splits to the exchanges of source rows. Filters, joins, panes, outputs and the first OVER operator accept
- * sliced rows. Before any other operator, this pass inserts an exchange that returns them to the owner of their key. It
- * changes no node ID or placement, so state is unaffected.
+ * sliced rows. Before any other operator, this pass inserts an exchange that returns them to the owner of their key,
+ * or lets the preceding pane do so. It changes no node ID or placement, so state is unaffected.
  */
 final class SlicePlanner {
     /** Each slice receives a frame per step, so a longer frame would cost more than splitting its key saves. */

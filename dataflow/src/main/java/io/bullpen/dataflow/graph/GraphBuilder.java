@@ -53,7 +53,7 @@ final class GraphBuilder {
     /** The nodes whose rows reach an OVER operator through filters and joins alone. */
     private final Set<String> overInputIds = new HashSet<>();
 
-    /** The nodes whose rows have a consumer that is not on such a path. */
+    /** The nodes whose rows, directly or through {@code overInputIds}, reach a node that feeds no OVER operator. */
     private final Set<String> otherInputIds = new HashSet<>();
 
     private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
