@@ -82,7 +82,7 @@ This remains. The columns are from different runs, in which encoding took 124 an
 | filters and gathers | 86 | 127 | every pane gathers times and sequences |
 
 A plan with ordered panes for the unsplit keys, and positions only for the split ones, should remove much of the second,
-third and fifth rows. It was not built.
+third and fifth rows. It was built later; see [rounds](rounds.md).
 
 ## What failed
 
