@@ -37,7 +37,6 @@ final class GraphBuilder {
     private final Map<String, ReferenceRows> referenceRows;
     private final int taskIndex;
     private final int taskCount;
-    private final @Nullable GraphParts previous;
     private final SourceScan scan;
     private final StageList stages;
     private final RowCounter computedRows = new RowCounter();
@@ -60,6 +59,9 @@ final class GraphBuilder {
 
     private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
     private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
+
+    /** Is cleared after the build. The graph can refer to this builder, and would retain all of its predecessors. */
+    private @Nullable GraphParts previous;
 
     /** Prepares a graph that takes over the state of {@code previous}, which must not be used afterwards. */
     GraphBuilder(
@@ -84,6 +86,7 @@ final class GraphBuilder {
         profiler.addNode(plan.nodes().getFirst(), scan.getOutput(), () -> 0);
         plan.nodes().stream().skip(1).forEach(this::addNode);
         statefulNodes.values().forEach(StatefulNode::migrateState);
+        previous = null;
         return new GraphParts(
                 taskIndex,
                 taskCount,

@@ -13,10 +13,12 @@ import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.planner.Planner;
 import io.bullpen.sql.QueryTranslator;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +27,33 @@ class StageCountTest {
     @ParameterizedTest
     @CsvSource({"SELECT, false, 3", "SELECT, true, 4", "TUMBLE, false, 3", "TUMBLE, true, 3"})
     void addsOneStageOnlyForSplitFrames(String queryKeyword, boolean split, int expectedCount) throws IOException {
+        TaskGraph graph = OperatorGraph.create(buildPlan(queryKeyword, split), createReferenceRows(), 0, 4);
+
+        assertThat(graph.getStageCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void releasesTheStagesOfEarlierPlans() throws IOException {
+        PhysicalPlan plan = buildPlan("SELECT", true);
+        TaskGraph graph = OperatorGraph.create(plan, createReferenceRows(), 0, 4);
+        // Only the second graph has these rows, so they are reachable for as long as it is.
+        ReferenceRows rows = new ReferenceRows(Map.of(List.of("A"), List.of("A", "sector", "industry")));
+        WeakReference<ReferenceRows> weakRows = new WeakReference<>(rows);
+        graph = graph.switchPlan(plan, Map.of("symbols", rows));
+
+        rows = new ReferenceRows(Map.of());
+        graph = graph.switchPlan(plan, Map.of("symbols", rows));
+        System.gc();
+
+        assertThat(weakRows.get()).isNull();
+        assertThat(graph.getStageCount()).isEqualTo(4);
+    }
+
+    private static Map<String, ReferenceRows> createReferenceRows() {
+        return Map.of("symbols", new ReferenceRows(Map.of()));
+    }
+
+    private static PhysicalPlan buildPlan(String queryKeyword, boolean split) throws IOException {
         Workload workload =
                 new TradeWorkloads(new Random(0)).createWorkload(TradeWorkloads.DIRECTORY.resolve("standard.sql"), 1);
         List<StandingQuery> queries = new ArrayList<>();
@@ -41,10 +70,6 @@ class StageCountTest {
         });
         List<KeySplit> splits =
                 split ? List.of(new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5)))) : List.of();
-        PhysicalPlan plan = Planner.buildPlan(workload.stream(), queries, PlanChoices.NONE.withKeySplits(splits));
-
-        TaskGraph graph = OperatorGraph.create(plan, Map.of("symbols", new ReferenceRows(Map.of())), 0, 4);
-
-        assertThat(graph.getStageCount()).isEqualTo(expectedCount);
+        return Planner.buildPlan(workload.stream(), queries, PlanChoices.NONE.withKeySplits(splits));
     }
 }
