@@ -97,9 +97,10 @@ final class Sampler {
     Instant readCommittedTime() throws SQLException {
         List<Instant> times = new ArrayList<>();
         cluster.visitRows("SHOW QUERIES", row -> {
-            if (row.getString("state").equals("failed")) {
-                throw new BenchmarkException(
-                        "query %s failed: %s".formatted(row.getString("name"), row.getString("detail")));
+            String state = row.getString("state");
+            if (state.equals("failed") || state.equals("suspended")) {
+                throw new BenchmarkException("query %s has the state %s: %s"
+                        .formatted(row.getString("name"), state, row.getString("detail")));
             }
             LocalDateTime time = row.getObject("committed_time", LocalDateTime.class);
             times.add(time == null ? Instant.MIN : time.toInstant(ZoneOffset.UTC));

@@ -32,19 +32,21 @@ final class StreamHistory {
     }
 
     /**
-     * Keeps only the highest advance between two marks of one dataflow, in each partition without a late record between
-     * them. A lower watermark accepts the same records there, and the watermark after {@code end} is unchanged.
+     * Keeps only the highest advance between two marks of one dataflow, in each partition without a late or rejected
+     * record between them, whose side output would contain the watermark. A lower watermark accepts the same records there,
+     * and the watermark after {@code end} is unchanged.
      */
     static List<SourcePoint> collapseAdvances(List<SourcePoint> advances, ReplayMark start, ReplayMark end) {
-        Map<Integer, OffsetRange> rangesWithoutLateRecords = new HashMap<>();
+        Map<Integer, OffsetRange> rangesWithoutSideOutputs = new HashMap<>();
         for (SourcePoint last : end.points()) {
             start.findPoint(last.partition())
-                    .filter(first -> first.counts().late() == last.counts().late())
-                    .ifPresent(first -> rangesWithoutLateRecords.put(
+                    .filter(first -> first.counts().late() == last.counts().late()
+                            && first.counts().rejected() == last.counts().rejected())
+                    .ifPresent(first -> rangesWithoutSideOutputs.put(
                             last.partition(), new OffsetRange(first.offset(), last.offset())));
         }
         return retainHighest(advances.stream(), advance -> {
-            OffsetRange range = rangesWithoutLateRecords.get(advance.partition());
+            OffsetRange range = rangesWithoutSideOutputs.get(advance.partition());
             return range != null && range.start() <= advance.offset() && advance.offset() < range.end()
                     ? range.start()
                     : advance.offset();

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogCompactionTest extends ClusterFixture {
     private static final LogPartition CATALOG = Namespace.DEFAULT.getCatalogPartition();
@@ -78,8 +80,9 @@ class CatalogCompactionTest extends ClusterFixture {
         assertThatThrownBy(() -> simulator.runFor(2000)).hasStackTraceContaining("no snapshot follows");
     }
 
-    @Test
-    void keepsOneAdvanceBetweenMarksUnlessARecordWasLate() {
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, 1"})
+    void keepsOneAdvanceBetweenMarksUnlessARecordWasLateOrRejected(long lateCount, long rejectedCount) {
         startClusterWithoutQuery("off");
         List<SourcePoint> advances = Stream.of(0, 1)
                 .flatMap(partition ->
@@ -88,7 +91,9 @@ class CatalogCompactionTest extends ClusterFixture {
 
         Catalog catalog = getCatalog()
                 .apply(List.of(
-                        new CatalogChange.AdvanceWatermarks("events", advances), createMark(10, 0), createMark(20, 1)));
+                        new CatalogChange.AdvanceWatermarks("events", advances),
+                        createMark(10, RecordCounts.ZERO),
+                        createMark(20, new RecordCounts(0, lateCount, rejectedCount))));
 
         assertThat(catalog.getStream("events").advances())
                 .extracting(advance -> advance.partition() + ":" + advance.offset())
@@ -101,7 +106,7 @@ class CatalogCompactionTest extends ClusterFixture {
 
         Catalog catalog = getCatalog()
                 .apply(IntStream.rangeClosed(1, 4000)
-                        .mapToObj(index -> createMark(index, 0))
+                        .mapToObj(index -> createMark(index, RecordCounts.ZERO))
                         .toList());
 
         assertThat(catalog.getStream("events").marks())
@@ -112,11 +117,10 @@ class CatalogCompactionTest extends ClusterFixture {
                 .anyMatch(timeNanos -> timeNanos > 1 && timeNanos < 100);
     }
 
-    /** Returns a mark whose time, offsets and watermarks are {@code position}. Only partition 1 has late records. */
-    private static CatalogChange createMark(long position, long lateCount) {
-        List<SourcePoint> points = List.of(
-                new SourcePoint(0, position, position),
-                new SourcePoint(1, position, position, new RecordCounts(0, lateCount, 0)));
+    /** Returns a mark whose time, offsets and watermarks are {@code position}. Only partition 1 has {@code counts}. */
+    private static CatalogChange createMark(long position, RecordCounts counts) {
+        List<SourcePoint> points =
+                List.of(new SourcePoint(0, position, position), new SourcePoint(1, position, position, counts));
         return new CatalogChange.AddMark("events", new ReplayMark(2, position, points), List.of(0L, 0L));
     }
 }
