@@ -6,7 +6,7 @@ adds a transaction per second, or 2.6 million in a month. Reading the other writ
 | what grew | with | now |
 | --- | --- | --- |
 | the topic | advances, marks, plan versions, generations, leaders, released holds | a snapshot replaces it |
-| a stream's advances | each time that a partition falls idle, until retention | one per partition between two marks, unless a record there was late |
+| a stream's advances | each time that a partition falls idle, until retention | one per partition between two marks, unless a record there was late or rejected |
 | a stream's marks | 144 a day, forever if the source has no retention | at most 1,100, thinned in proportion to age |
 | versions of a reference table, and of a replaced query | statements | unchanged: a query from `'earliest'` and the verifier need them |
 | the side-output ranges of removed dataflows | statements | unchanged |
@@ -35,3 +35,5 @@ idle stream: more than 100 transactions leave fewer than 10 records.
 An advance matters in two ways: it makes records late, and it raises the watermark that later records see. Marks carry a
 cumulative count of late records. If two marks of one dataflow have the same count, every record between them was accepted under
 all of its advances, so it is accepted under fewer. Keeping the highest preserves the watermark after the second mark.
+That argument missed a third way: a rejected record's side output contains the watermark. The audit found this with simulated seed 1546,
+and e2f73dc keeps those advances too.
