@@ -1,8 +1,10 @@
 package io.bullpen.faults.simulation;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.simulation.SimulatedLog;
 
 /** Behavior that a scenario reaches only in some seeds, recognized by a version of its catalog. */
 public enum Feature {
@@ -10,9 +12,12 @@ public enum Feature {
     STRATEGY_SWITCH,
     IDLE_PARTITION,
     MERGE,
-    SUSPENSION;
+    SUSPENSION,
+    WORKER_STATE_LIMIT,
+    INDEXED_RECOVERY,
+    TRUNCATED_CATALOG;
 
-    boolean occursIn(Catalog catalog) {
+    boolean occursIn(Catalog catalog, SimulatedLog log) {
         return switch (this) {
             case SPLIT_KEYS ->
                 catalog.plans().values().stream()
@@ -28,6 +33,21 @@ public enum Feature {
                         .flatMap(dataflow -> dataflow.merges().stream())
                         .anyMatch(merge -> !merge.isPending());
             case SUSPENSION -> catalog.queries().values().stream().anyMatch(entry -> entry.suspension() != null);
+            case WORKER_STATE_LIMIT ->
+                catalog.queries().values().stream()
+                        .anyMatch(entry -> String.valueOf(entry.suspension()).startsWith("worker "));
+            case INDEXED_RECOVERY ->
+                catalog.dataflows().values().stream()
+                        .anyMatch(dataflow -> !dataflow.proposeGeneration()
+                                .recovery()
+                                .checkpoint()
+                                .indexFiles()
+                                .isEmpty());
+            case TRUNCATED_CATALOG ->
+                log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
+                                .getFirst()
+                                .start()
+                        > 0;
         };
     }
 

@@ -36,6 +36,8 @@ public final class Scenario {
     private final SimulatedCluster cluster;
     private final SimulatedFeed feed;
     private final SimulatedClient client;
+    private final CatalogMaintenance maintenance;
+    private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
     private final boolean beginsWithStall;
 
     /**
@@ -73,7 +75,7 @@ public final class Scenario {
                 1 << random.nextInt(1, beginsWithStall ? 4 : 9),
                 1 << random.nextInt(8, beginsWithStall ? 11 : 16),
                 random.nextInt(8) == 0 ? 256 : 1 << 20,
-                Long.MAX_VALUE,
+                random.nextInt(8) == 0 ? 1 << random.nextInt(8, 14) : Long.MAX_VALUE,
                 1 << random.nextInt(8, beginsWithStall ? 10 : 14),
                 random.nextInt(1, 5),
                 random.nextInt(2, 6),
@@ -81,6 +83,7 @@ public final class Scenario {
         cluster = new SimulatedCluster(simulator, settings);
         feed = new SimulatedFeed(simulator, cluster.getLog());
         client = new SimulatedClient(simulator, cluster);
+        maintenance = new CatalogMaintenance(simulator, cluster, this::recordFeatures);
     }
 
     /** Throws an {@link AssertionError} that names {@code seed} if a promise is broken. */
@@ -112,6 +115,8 @@ public final class Scenario {
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
         scheduleRandomly(random.nextInt(5), client::changePlans);
         scheduleRandomly(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0, client::changeTableOptions);
+        scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::compactCatalog);
+        scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::recordMarks);
         simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
 
         cluster.listNodes().forEach(cluster::restartNode);
@@ -119,6 +124,7 @@ public final class Scenario {
         advanceFinalWatermark();
         VerificationReport report = awaitCompleteOutput();
         Catalog catalog = client.checkAcknowledgedStatements(this::readCatalog);
+        maintenance.checkSnapshot(this::readCatalog);
         long generationCount = catalog.dataflows().values().stream()
                 .mapToLong(dataflow -> dataflow.proposeGeneration().number() - 1)
                 .sum();
@@ -131,18 +137,13 @@ public final class Scenario {
                 planChangeCount,
                 report.rowCount(),
                 simulator.getEventCount(),
-                findFeatures());
+                reachedFeatures);
     }
 
-    private Map<Feature, Long> findFeatures() {
-        Map<Feature, Long> seedCounts = new EnumMap<>(Feature.class);
-        simulator.awaitResult(CatalogLog.replayCatalog(
-                connectLog(),
-                Namespace.DEFAULT,
-                catalog -> Arrays.stream(Feature.values())
-                        .filter(feature -> feature.occursIn(catalog))
-                        .forEach(feature -> seedCounts.put(feature, 1L))));
-        return seedCounts;
+    private void recordFeatures(Catalog catalog) {
+        Arrays.stream(Feature.values())
+                .filter(feature -> feature.occursIn(catalog, cluster.getLog()))
+                .forEach(feature -> reachedFeatures.put(feature, 1L));
     }
 
     private void scheduleRandomly(int count, Runnable action) {

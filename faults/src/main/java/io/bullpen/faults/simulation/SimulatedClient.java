@@ -10,6 +10,9 @@ import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.simulation.Simulator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +28,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Issues random statements, and remembers what the cluster has acknowledged. */
@@ -84,7 +88,7 @@ final class SimulatedClient {
         simulator.awaitResult(
                 cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
         simulator.awaitResult(reloadReferenceTable());
-        simulator.awaitResult(cluster.executeStatement(drawCreation("permanent", drawQuery())));
+        simulator.awaitResult(cluster.executeStatement(drawCreation("permanent", drawQuery(), drawStart())));
     }
 
     void issueStatement() {
@@ -108,6 +112,8 @@ final class SimulatedClient {
             String name = droppedQueries.iterator().next();
             droppedQueries.remove(name);
             expectAnswer(cluster.executeStatement("DROP QUERY " + name + " PURGE"), () -> createQuery(name));
+        } else if (choice == 6) {
+            createBatch();
         } else if (choice > 10) {
             resumeQueries();
         } else {
@@ -117,7 +123,26 @@ final class SimulatedClient {
 
     private void createQuery(String name) {
         String query = drawQuery();
-        expectAnswer(cluster.executeStatement(drawCreation(name, query)), () -> droppableQueries.put(name, query));
+        expectAnswer(
+                cluster.executeStatement(drawCreation(name, query, drawStart())),
+                () -> droppableQueries.put(name, query));
+    }
+
+    /** Sends consecutive statements with one start, of which the leader acknowledges a prefix. */
+    private void createBatch() {
+        String start = drawStart();
+        List<Statement.CreateQuery> statements = Stream.generate(
+                        () -> drawCreation("query_" + queryCount++, drawQuery(), start))
+                .limit(random.nextInt(2, 5))
+                .map(sql -> (Statement.CreateQuery) StatementParser.parseStatement(SqlText.of(sql)))
+                .toList();
+        CompletableFuture<Integer> createdCount = cluster.createQueries(statements);
+        expectAnswer(
+                createdCount,
+                () -> statements
+                        .subList(0, createdCount.join())
+                        .forEach(statement -> droppableQueries.put(
+                                statement.name(), statement.query().text())));
     }
 
     private void resumeQueries() {
@@ -216,14 +241,17 @@ final class SimulatedClient {
                 .replace("Z", "");
     }
 
-    private String drawCreation(String name, String query) {
-        boolean supportsTimeSlices = !query.contains("GROUP BY") && !query.contains("EMA(");
-        String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";
-        String start = switch (random.nextInt(4)) {
+    private String drawStart() {
+        return switch (random.nextInt(4)) {
             case 0 -> "earliest";
             case 1 -> formatTime(random.nextInt(-8000, 2000));
             default -> "latest";
         };
+    }
+
+    private String drawCreation(String name, String query, String start) {
+        boolean supportsTimeSlices = !query.contains("GROUP BY") && !query.contains("EMA(");
+        String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";
         String maxState = random.nextInt(5) == 0 ? "1 B" : "1 GB";
         return "CREATE QUERY %s WITH ('start' = '%s', 'partitions' = '%d', 'partitioning' = '%s', 'max-state' = '%s') AS %s"
                 .formatted(name, start, random.nextInt(1, 4), partitioning, maxState, query);

@@ -117,10 +117,10 @@ public final class SimulatedCluster {
     }
 
     /** Runs {@code action} on the leader, or fails if there is none. */
-    public CompletableFuture<?> editCatalog(Function<CatalogEditor, CompletableFuture<?>> action) {
+    public <T> CompletableFuture<T> editCatalog(Function<CatalogEditor, CompletableFuture<? extends T>> action) {
         return findLeaderNode()
                 .map(CoordinatorNode::editor)
-                .<CompletableFuture<?>>map(action)
+                .map(editor -> action.apply(editor).<T>thenApply(result -> result))
                 .orElseGet(() -> CompletableFuture.failedFuture(
                         new QueryException(SqlState.CANNOT_CONNECT_NOW, "there is no leader")));
     }
@@ -137,6 +137,11 @@ public final class SimulatedCluster {
             case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
             default -> throw new IllegalArgumentException("the simulation cannot execute " + sql);
         });
+    }
+
+    /** Executes one or more of the first {@code statements}, and returns their count. */
+    CompletableFuture<Integer> createQueries(List<Statement.CreateQuery> statements) {
+        return editCatalog(editor -> editor.createQueries(statements, USER, _ -> {}));
     }
 
     private Optional<CoordinatorNode> findLeaderNode() {
