@@ -59,6 +59,36 @@ were 16 ms apart for translation, 8 for the rest of the lookup, 31 for Kafka's c
 the end of the source, 3 for the hold and 27 for the catalog transaction. Comparing strategies was hidden entirely. The
 first change had moved the source's lookup after the topic's creation, so the two overlap again; that was not timed.
 
+### A third attempt: batches
+
+On 200 workers and 26 brokers a statement took 200 ms. Workers do not plan for each statement, since the queries of one second
+share a cut. But the check that a new topic has reached every broker asked them in turn, and began again after each
+failure. It now asks all at once. `bullpen sql` and `bench` already sent a script as one request, so the coordinator can
+batch without acknowledging anything early: up to 100 statements create their topics concurrently, and share one lookup of the
+source, one hold and one transaction. That makes 3 transactions of 300. A statement that fails ends its batch and runs again alone.
+
+Seconds for `standard.sql`, in alternate runs on a new cluster with one broker. All processes shared two cores of a busy machine.
+
+| setup | before | after |
+| --- | --- | --- |
+| preloaded source, no fsync | 27.2 | 19.1 |
+| feed of 2,000 events/s, no fsync | 28.5, 27.2, 27.1 | 28.1, 24.4, 29.9 |
+| that feed, fsync, nodes with C1 only | 19.7, 20.9, 23.3 | 17.7, 12.4, 18.6 |
+
+The second row shows no gain. Both cores were nearly saturated, so fewer waits could not help: the broker used 17 to 22 CPU-seconds, the
+coordinator's 20 to 23 fell to 15 to 18, and the worker's 3 rose to 8 to 11, which was not examined. Half of the coordinator's
+time is the JIT compiler. Choosing strategies, the part that grows with the number of queries, is 13%. The gain with idle cores or
+many brokers, and the pause of running queries when 100 start at one cut, were not measured here.
+
+The first version of a batch sampled the stream again for every statement while the sample was small, because no reader
+existed yet to replace it. It now samples once.
+
+### Planning on the control thread
+
+The demo's counters froze for about 5 s in every 20, while results kept arriving. In a wall-clock profile of a similar
+cluster, `StrategyAdapter` had 31 of the control thread's 42 busy samples, or 1.5 s in 32. That thread also renews the lease and
+ends holds. The comparison now has a thread of its own; the profile was not repeated.
+
 ### A million keys
 
 With the default skew, the rarest of 1,000,000 symbols has about one trade in 12 million, so a short run leaves many
