@@ -153,3 +153,66 @@ a checkpoint before the next attempt; its results continue meanwhile.
 commit, then read up to each partition's last stable offset. A commit returns before its markers are written, so that offset can
 still precede the rows. In eight instrumented runs, this was so twice, for 451 and 39 partitions. The test now reads up to
 the high watermarks (63bd821), and all eight runs then equaled the reference.
+
+## The audit at da48c21
+
+Do four complete runs keep the latency limit on the hardware of the last audit? One 32-core machine cannot answer that: its
+disk has 24 GB free, and each run records about 8 GB. So each run has an 8-core machine of its own, as it had then.
+
+A third model that had written none of the engine reviewed the engine's changes since e304249: catalog differences and snapshots, index
+files, frames and split panes, deferred merges, the standby's shorter timeout, batches of `CREATE QUERY` and the memory limits.
+
+### Gaps in the checks
+
+A scenario lasts 20 s, a snapshot waits for an hour, and marks are ten minutes apart. So no seed reached either, and none sent a
+batch or exceeded a worker's state limit. Since 26de670 the scenario does all four, and compares the catalog from the last snapshot
+with that of a follower that has read every transaction. Three new mutations remove a split key's final state, delete a snapshot's
+first record, and drop advances regardless of side outputs.
+
+The fault test still reaches no snapshot. One trial on the bundled broker, with the interval patched to 3 s, truncated the topic
+to offset 41. All three nodes restarted from the snapshot, and the output equaled the reference.
+
+### Defects
+
+| Defect | Found by | State |
+| --- | --- | --- |
+| A mark dropped the advances before a rejected record. Its side output contains the watermark, so the reference gave another record | Seed 1546 of the first 600 with marks. The review had read that code and accepted its argument about late records | Fixed in e2f73dc |
+| A worker's failure can put the others above the state limit, and the suspended queries need an operator | Reading; `MemoryLimitTest` reproduces it | Kept, because the alternative is a loop of out-of-memory exits. Guarantee 5 now states the condition |
+| A writer can retry `CONCURRENT_TRANSACTIONS` for 20 s | The run of seed 120, below | **Open** |
+
+The review also missed the [leak of graphs](latency-between-faults.md#a-leak-of-graphs). Neither the simulation nor a run of all fault
+kinds can find such a leak, because their generations are short.
+
+### Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `CatalogHistory` refuses a truncated topic | As strict: it fails instead of checking less. A run must now be shorter than an hour |
+| The fault test's clients pass `ClusterClient` a factory | As strict. It returns the same connection, so no outage is hidden |
+| `QueryLifecycleTest` expects the checkpoint's position instead of no position | Equivalent in the new representation |
+| `DuckDbOracle` disables `filter_pushdown` | As strict. It changes DuckDB's plan, not the comparison |
+| `MergeDeferralTest` waits 180 s instead of 60 s | Follows the intended change |
+| `GrowthTest`, `LocalClusterTest`, `CatalogCompactionTest`, `StageCountTest` | Stricter |
+| `ExchangeOperatorTest`, `StateFilesTest`, `StorageFaultTest`, `StatusStatementsTest`, `CorePinningTest` and the fixtures | New signatures, the same assertions |
+| `Scenario` counts features in the versions that a follower sees | It can only count fewer. The auditor wrote this change, and no other model has checked it |
+
+### Runs
+
+| Run | Outcome |
+| --- | --- |
+| Real processes, seeds 120, 121, 4417 and 9203, once each | All guarantees held. Latency between faults reached 1,245, 1,285, 1,311 and 878 ms |
+| 20,000 simulated seeds | All passed |
+| 19 mutations | All detected |
+| Random queries: 100 seeds of 400 rows, also against DuckDB, and 24 of 30,000 rows | All equal |
+| 60 seeds of 5,000 rows, at 9915518 | All equal |
+
+Seeds 120 and 121 had missed the latency limit before. A seed does not fix timing, and the cause of the 3,147 ms was never proven,
+so four passes do not show that it is gone.
+
+In seed 120, a broker that was cut off from the others stalled output for 23.0 s. Two writers continued after 3.7 s. The third failed
+after 20 s of retries with `CONCURRENT_TRANSACTIONS`, and the leader then fenced it and activated a generation within 66 ms. So the current
+transaction coordinator was not busy. `TransactionCoordinatorClient` keeps its cached coordinator after that error, and a deposed one that
+cannot finish its last commit would repeat it forever. That cause is inferred, not reproduced. The code is older than e304249.
+
+In seed 4417, output stalled for 1.9 s during a leader kill. The standby led after 0.8 s, without a pause. Four seconds later it added a
+worker that had had no tasks since the previous fault.

@@ -16,12 +16,7 @@ class MemoryLimitTest extends ClusterFixture {
 
     @Test
     void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() {
-        startClusterWithoutQuery("off");
-        for (String name : List.of("a", "b", "c", "d", "e", "f")) {
-            execute(
-                    "CREATE QUERY %s AS SELECT COUNT(*) OVER (PARTITION BY name || '%s' ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events"
-                            .formatted(name, name));
-        }
+        startClusterWithSixQueries();
         execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
         appendKeys(3000, 1000);
         runFeed(10_000);
@@ -40,6 +35,25 @@ class MemoryLimitTest extends ClusterFixture {
         runFeed(10_000);
         assertOutputEqualsReference();
         assertThat(countRecords("bullpen.results.small")).isGreaterThan(190);
+    }
+
+    @Test
+    void keepsQueriesSuspendedThatTheSurvivorsOfAFailureCouldNotHold() {
+        startClusterWithSixQueries();
+        cluster.startWorker("second", 2);
+        runFeed(5000);
+        appendKeys(3000, 1000);
+        runFeed(5000);
+        assertThat(getCatalog().queries().values()).allMatch(entry -> entry.suspension() == null);
+
+        cluster.getProcess("second").kill();
+        runFeed(10_000);
+        cluster.startWorker("second", 2);
+        runFeed(20_000);
+
+        assertThat(getCatalog().listAssignedSlots()).hasSize(4);
+        assertThat(getCatalog().queries().values()).anyMatch(entry -> entry.suspension() != null);
+        assertOutputEqualsReference();
     }
 
     @Test
@@ -64,6 +78,15 @@ class MemoryLimitTest extends ClusterFixture {
         }
         assertThat(rowCount).isGreaterThan(15_000);
         assertOutputEqualsReference();
+    }
+
+    private void startClusterWithSixQueries() {
+        startClusterWithoutQuery("off");
+        for (String name : List.of("a", "b", "c", "d", "e", "f")) {
+            execute(
+                    "CREATE QUERY %s AS SELECT COUNT(*) OVER (PARTITION BY name || '%s' ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events"
+                            .formatted(name, name));
+        }
     }
 
     private long countCommittedRows() {
