@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -39,6 +40,9 @@ final class TransactionCoordinatorClient {
     private static final int TRANSACTION_TIMEOUT_MILLIS = 60_000;
 
     private static final int REQUIRED_TRANSACTION_VERSION = 2;
+
+    /** About half a second of retries. A deposed coordinator that is cut off reports a busy transaction forever. */
+    private static final int MAX_BUSY_RESPONSE_COUNT = 13;
 
     /** After these errors no partition has been added. The produce request then reports which one is the cause. */
     private static final Set<Errors> PARTITION_ERRORS = Set.of(
@@ -118,17 +122,19 @@ final class TransactionCoordinatorClient {
     }
 
     private <R extends AbstractResponse> R callCoordinator(AbstractRequest.Builder<?> request, Class<R> responseType) {
+        AtomicInteger busyResponseCount = new AtomicInteger();
         return session.callWithRetries(() -> {
             boolean cached = coordinator != null;
             Node broker = coordinator == null ? findCoordinator() : coordinator;
-            // Any other failure than a busy transaction makes the next attempt look the coordinator up again.
+            // Any other failure than a briefly busy transaction makes the next attempt look the coordinator up again.
             coordinator = null;
             R response = session.getClient().executeCall(broker, request, responseType);
             if (cached && response.errorCounts().containsKey(Errors.INVALID_TXN_STATE)) {
                 // A deposed coordinator that is cut off from its successor has not seen the transaction begin.
                 throw Errors.NOT_COORDINATOR.exception();
             }
-            if (response.errorCounts().containsKey(Errors.CONCURRENT_TRANSACTIONS)) {
+            if (response.errorCounts().containsKey(Errors.CONCURRENT_TRANSACTIONS)
+                    && busyResponseCount.incrementAndGet() <= MAX_BUSY_RESPONSE_COUNT) {
                 coordinator = broker;
             }
             response.errorCounts().keySet().stream()
