@@ -46,6 +46,9 @@ final class FixedCluster implements ClusterControl {
     }
 
     @Override
+    public void deferNewDataflows(CompletableFuture<?> creation) {}
+
+    @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
         throw new UnsupportedOperationException();
     }

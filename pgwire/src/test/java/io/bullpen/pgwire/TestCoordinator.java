@@ -166,6 +166,9 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     }
 
     @Override
+    public void deferNewDataflows(CompletableFuture<?> creation) {}
+
+    @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
         throw new UnsupportedOperationException();
     }

@@ -58,6 +58,9 @@ final class FakeClusterControl implements ClusterControl {
     }
 
     @Override
+    public void deferNewDataflows(CompletableFuture<?> creation) {}
+
+    @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
         return CompletableFuture.completedFuture(applyChanges(List.of(new CatalogChange.RemoveDataflow(dataflowId))));
     }

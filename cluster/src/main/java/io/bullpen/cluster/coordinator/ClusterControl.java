@@ -46,6 +46,9 @@ public interface ClusterControl {
                 (catalog, cutNanos) -> CompletableFuture.completedFuture(update.apply(catalog, cutNanos)));
     }
 
+    /** Keeps new dataflows from starting until {@code creation} completes, so that its queries can still join them. */
+    void deferNewDataflows(CompletableFuture<?> creation);
+
     /** Stops a dataflow, fences its writers, then removes it with its queries and checkpoints. */
     CompletableFuture<Catalog> removeDataflow(int dataflowId);
 

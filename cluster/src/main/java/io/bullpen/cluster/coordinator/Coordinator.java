@@ -101,6 +101,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
+    public void deferNewDataflows(CompletableFuture<?> creation) {
+        scope.execute(() -> Optional.ofNullable(leader).ifPresent(current -> current.deferNewDataflows(creation)));
+    }
+
+    @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
         return callLeader(current -> current.removeDataflow(dataflowId));
     }

@@ -38,6 +38,9 @@ final class GenerationManager {
     /** A new dataflow waits this long after its last new query, so that queries created together share one pass. */
     private static final int START_DELAY_MILLIS = 1000;
 
+    /** It waits up to this long while more queries are being created. */
+    private static final int MAX_START_DELAY_MILLIS = 30_000;
+
     /** The longest wait for a checkpoint before tasks are added. It exceeds the default checkpoint interval. */
     private static final int CHECKPOINT_WAIT_MILLIS = 8000;
 
@@ -47,6 +50,7 @@ final class GenerationManager {
     private final Membership membership;
     private final Map<Integer, Observation> observations = new HashMap<>();
     private final Map<Integer, CheckpointWait> checkpointWaits = new HashMap<>();
+    private CompletableFuture<?> lastCreation = CompletableFuture.allOf();
 
     /** Since when a dataflow has been seen in some {@code state}. */
     private record Observation(int state, long sinceMillis) {}
@@ -93,6 +97,10 @@ final class GenerationManager {
         return startGenerations(due, membership::listUsableSlots);
     }
 
+    void deferNewDataflows(CompletableFuture<?> creation) {
+        lastCreation = creation;
+    }
+
     /** Fences the writers of a dataflow by a generation without tasks, then removes it. */
     CompletableFuture<Catalog> removeDataflow(int dataflowId) {
         DataflowEntry dataflow = writer.getCatalog().dataflows().get(dataflowId);
@@ -119,8 +127,9 @@ final class GenerationManager {
     private @Nullable Restart inspectDataflow(Catalog catalog, DataflowEntry dataflow) {
         Generation generation = dataflow.generation();
         if (generation == null) {
+            int delayMillis = lastCreation.isDone() ? START_DELAY_MILLIS : MAX_START_DELAY_MILLIS;
             boolean complete =
-                    hasLasted(dataflow, -catalog.listQueries(dataflow.id()).size(), START_DELAY_MILLIS);
+                    hasLasted(dataflow, -catalog.listQueries(dataflow.id()).size(), delayMillis);
             return complete && membership.isSettled() ? new Restart(dataflow) : null;
         }
         if (generation.tasks().stream().anyMatch(membership::isAwaited)) {

@@ -95,6 +95,10 @@ final class Leader {
                         .thenComposeAsync(writer::appendChanges, term));
     }
 
+    void deferNewDataflows(CompletableFuture<?> creation) {
+        generations.deferNewDataflows(creation);
+    }
+
     CompletableFuture<Catalog> removeDataflow(int dataflowId) {
         return enqueueOperation(new ClusterControl.Hold.Nothing(), _ -> generations.removeDataflow(dataflowId));
     }

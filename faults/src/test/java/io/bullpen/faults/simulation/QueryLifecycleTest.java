@@ -14,6 +14,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.rows.RowEdit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,23 @@ class QueryLifecycleTest extends ClusterFixture {
                         .awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT))
                         .listKeys())
                 .containsOnlyKeys(primaryId);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void keepsANewDataflowOpenDuringASlowCreation() {
+        startClusterWithoutQuery("off");
+        runFeed(2000);
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        CompletableFuture<Void> creation = new CompletableFuture<>();
+        cluster.findLeader().orElseThrow().deferNewDataflows(creation);
+        runFeed(5000);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        creation.complete(null);
+
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        runFeed(3000);
+        assertThat(countRecords("bullpen.results.history")).isPositive();
         assertOutputEqualsReference();
     }
 

@@ -67,12 +67,14 @@ public final class CatalogEditor {
     /** Executes one or more of the first {@code statements} and returns their count, or fails and executes none. */
     public CompletableFuture<Integer> createQueries(
             List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> {
+        CompletableFuture<Integer> creation = enqueueStatement(notices, context -> {
             if (statements.getFirst().orReplace()) {
                 user.checkOwner(context.catalog(), statements.getFirst().name());
             }
             return new QueryCreation(context, user.name(), sampler, this::getTail).createQueries(statements);
         });
+        control.deferNewDataflows(creation);
+        return creation;
     }
 
     public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
