@@ -133,8 +133,12 @@ final class TransactionCoordinatorClient {
                 // A deposed coordinator that is cut off from its successor has not seen the transaction begin.
                 throw Errors.NOT_COORDINATOR.exception();
             }
-            if (response.errorCounts().containsKey(Errors.CONCURRENT_TRANSACTIONS)
-                    && busyResponseCount.incrementAndGet() <= MAX_BUSY_RESPONSE_COUNT) {
+            if (response.errorCounts().containsKey(Errors.CONCURRENT_TRANSACTIONS)) {
+                if (busyResponseCount.incrementAndGet() > MAX_BUSY_RESPONSE_COUNT) {
+                    // Unlike a busy transaction, this failure makes the next lookup ask another broker.
+                    throw Errors.NOT_COORDINATOR.exception(
+                            "broker " + broker.id() + " keeps reporting a busy transaction");
+                }
                 coordinator = broker;
             }
             response.errorCounts().keySet().stream()
