@@ -220,3 +220,22 @@ This plan was written before the run:
 - A real-time process on each node records every delay of its own timer, the stolen CPU time and TCP's retransmission timeouts.
   The JVMs log their safepoints.
 - The pause, the hot symbol and the kill are repeated, since the recovery code has changed.
+
+### The run at 4f2ae4d
+
+The sample was equal (17,023 rows and 155,449 late records). The p99 was 1,527 ms with checkpoints and 1,471 without, which meets the plan's rule.
+The minutes had 1,444, 1,380, 1,298, 1,150 and 1,819 ms with checkpoints, and 1,314, 1,522, 1,215, 1,615 and 1,522 without. The worst
+query's p99 was 1,859 ms, and the maximum 3,065. The busiest task had 1.30 times the mean. The pause added 16 MiB, and took 9 to 11 s to drain.
+
+**The duration missed its target**: 60 checkpoints took 1,057 ms on average and up to 2,270, against 760 and 1,231 in the third round.
+
+- From the eighth minute on, one broker lost a third to over half of its CPU time to other guests. The output of the slowest checkpoint's step
+  was committed about 2.4 s after its watermark, and a checkpoint must wait for that output.
+- I had put the index file's commit behind the output's, although it depends only on the state files. Tasks now report the two separately.
+
+**Recovery did not get faster**, so the two changes above have no measured gain: output resumed after about 10 s. This kill came
+just before a checkpoint completed, and the replay included a plan change. One round fewer (`rounds.md`) did not show either: the last task finished a
+step 525 ms after its watermark, against 480 ms on the third round's machines.
+
+The changed design gets one more run, planned as before but with six minutes. Task 0 now logs when each checkpoint completes, so the
+duration can be counted from the watermark. Both runs are reported.

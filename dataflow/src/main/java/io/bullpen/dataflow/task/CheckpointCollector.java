@@ -3,18 +3,27 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.Scope;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Completes checkpoints, one at a time, along the tree of the {@link TaskGrid}. The first task of each row stores that
- * row's list of state files, and task 0 commits the checkpoint.
+ * row's list of state files, and task 0 commits the checkpoint. Recovery produces no row below a checkpoint again, so
+ * that commit also waits for the output of every task.
  */
 final class CheckpointCollector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointCollector.class);
+
     private final TaskContext context;
     private final CheckpointStore store;
     private final SortedMap<Integer, CheckpointPart> partsByTask = new TreeMap<>();
+    private final Set<Integer> tasksWithCommittedOutput = new HashSet<>();
     private Position position;
     private long openedMillis;
     private boolean open;
@@ -47,15 +56,10 @@ final class CheckpointCollector {
     /** Takes the part of this task, or of the subtree of one of its children. */
     void onPart(int task, CheckpointPart part) {
         partsByTask.put(task, part);
-        if (partsByTask.size() <= context.children().size()) {
-            return;
-        }
-        CheckpointPart subtree =
-                partsByTask.values().stream().reduce(CheckpointPart::combine).orElseThrow();
-        partsByTask.clear();
         if (context.id().index() == TaskContext.SEQUENCER_TASK) {
-            completeCheckpoint(subtree);
-        } else {
+            tryCompleteCheckpoint();
+        } else if (coversSubtree(partsByTask.keySet())) {
+            CheckpointPart subtree = takeCombinedPart();
             context.scope()
                     .whenDone(
                             store.writeIndexFile(subtree.taskStates()),
@@ -63,15 +67,46 @@ final class CheckpointCollector {
         }
     }
 
+    /** Takes the report of this task, or of the subtree of one of its children. */
+    void onOutputCommitted(int task) {
+        tasksWithCommittedOutput.add(task);
+        if (context.id().index() == TaskContext.SEQUENCER_TASK) {
+            tryCompleteCheckpoint();
+        } else if (coversSubtree(tasksWithCommittedOutput)) {
+            tasksWithCommittedOutput.clear();
+            context.sendMessage(TaskContext.SEQUENCER_TASK, new TaskMessage.OutputCommitted());
+        }
+    }
+
     TaskStatus.@Nullable CheckpointStatus getLastComplete() {
         return lastComplete;
     }
 
-    private void completeCheckpoint(CheckpointPart whole) {
+    private boolean coversSubtree(Set<Integer> senders) {
+        return senders.size() > context.children().size();
+    }
+
+    private CheckpointPart takeCombinedPart() {
+        CheckpointPart combined =
+                partsByTask.values().stream().reduce(CheckpointPart::combine).orElseThrow();
+        partsByTask.clear();
+        return combined;
+    }
+
+    private void tryCompleteCheckpoint() {
+        if (!coversSubtree(partsByTask.keySet()) || !coversSubtree(tasksWithCommittedOutput)) {
+            return;
+        }
+        tasksWithCommittedOutput.clear();
+        CheckpointPart whole = takeCombinedPart();
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
         Scope scope = context.scope();
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
             open = false;
+            LOGGER.debug(
+                    "checkpoint_time={} end={}",
+                    TimeUnit.NANOSECONDS.toMillis(position.timeNanos()),
+                    scope.getEpochMillis());
             lastComplete = new TaskStatus.CheckpointStatus(
                     position.timeNanos(),
                     checkpoint.replayPoints(),

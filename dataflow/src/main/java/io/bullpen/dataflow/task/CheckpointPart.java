@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Reports that the state of consecutive tasks is durable, and their output committed, up to the open checkpoint.
+ * Reports that the state of consecutive tasks at the open checkpoint is durable.
  *
  * @param firstOffsets by partition of the checkpoint topic, the first offset that the state of these tasks needs
  * @param byteCount the state that they wrote for this checkpoint

@@ -66,6 +66,7 @@ final class RunningTask {
             case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
             case TaskMessage.Progress progress -> reporter.onProgress(sender, progress);
             case CheckpointPart part -> checkpoints.onPart(sender, part);
+            case TaskMessage.OutputCommitted _ -> checkpoints.onOutputCommitted(sender);
             case TaskMessage.Bundle bundle -> runner.onBundle(bundle);
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}

@@ -6,6 +6,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.environment.Scope;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -199,21 +200,23 @@ final class StepRunner {
                 sink.addStep(step.getInterval().end(), step.listChunks());
         if (step.getAnnouncement().checkpoint()) {
             sink.requireReadPositions();
-            // Recovery produces no row below a checkpoint again, so the part must wait for the output as well.
-            List<SourcePoint> replayPoints = step.getReplayPoints();
-            context.scope()
-                    .whenDone(
-                            store.writeFile(finishedStep, step.getState())
-                                    .thenCombine(outputCommitted, (files, _) -> files),
-                            files -> context.sendMessage(
-                                    context.grid().getRowStart(context.id().index()),
-                                    CheckpointPart.ofTask(replayPoints, files)));
+            reportCheckpoint(step, outputCommitted);
         }
         sink.flush();
         if (step.getAnnouncement().planChange()) {
             graphs.markOutdated();
         }
         progressListener.run();
+    }
+
+    private void reportCheckpoint(PendingStep step, CompletableFuture<Void> outputCommitted) {
+        int collector = context.grid().getRowStart(context.id().index());
+        List<SourcePoint> replayPoints = step.getReplayPoints();
+        Scope scope = context.scope();
+        scope.whenDone(
+                store.writeFile(finishedStep, step.getState()),
+                files -> context.sendMessage(collector, CheckpointPart.ofTask(replayPoints, files)));
+        scope.whenDone(outputCommitted, _ -> context.sendMessage(collector, new TaskMessage.OutputCommitted()));
     }
 
     private TaskGraph getGraph() {

@@ -9,6 +9,7 @@ public sealed interface TaskMessage
                 TaskMessage.Progress,
                 TaskMessage.StepStart,
                 TaskMessage.Bundle,
+                TaskMessage.OutputCommitted,
                 CheckpointPart {
     /** Asks a task that started before its parent to repeat its {@link Progress}. */
     record ProgressRequest() implements TaskMessage {}
@@ -56,4 +57,7 @@ public sealed interface TaskMessage
      * @param relayed true on the second hop, on which every parcel is for the bundle's receiver
      */
     record Bundle(long step, int stage, boolean relayed, List<Parcel> parcels) implements TaskMessage {}
+
+    /** Reports that a task, or a subtree of tasks, has committed its output up to the open checkpoint. */
+    record OutputCommitted() implements TaskMessage {}
 }
