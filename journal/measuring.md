@@ -102,3 +102,12 @@ These ran once each, to see whether they fit in 64 GiB. The VM has Zen 5 process
 
 A smaller heap costs Flink efficiency, so a ratio from this VM favours Bullpen on `standard.sql`. Bullpen's own figures are 15 to 17%
 lower than before. The commits differ only in the statement parser, `bench-graph` and a constant's name, so the cause is the machine or its load.
+
+## A regression that only the final timing found
+
+At da48c21, all tests and the audit passed, but three `preloaded` runs gave 802,000, 607,000 and 535,000 events per CPU-second, against
+560,000, 563,000 and 548,000 for the baseline. `scaling-4` gave 899,000. The three slow runs each had two dataflows. A new dataflow waits 1 s for
+more queries, which was enough while each statement was its own transaction. A batch of 100 can take longer, so the later queries read the log
+a second time. Since 4f2ae4d, the dataflow also waits for a running `CREATE QUERY`, and four runs of four had one dataflow.
+
+In that repeat, I set the timeout per run too tightly, which stopped the third baseline run.
