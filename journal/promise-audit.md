@@ -178,7 +178,7 @@ to offset 41. All three nodes restarted from the snapshot, and the output equale
 | --- | --- | --- |
 | A mark dropped the advances before a rejected record. Its side output contains the watermark, so the reference gave another record | Seed 1546 of the first 600 with marks. The review had read that code and accepted its argument about late records | Fixed in e2f73dc |
 | A worker's failure can put the others above the state limit, and the suspended queries need an operator | Reading; `MemoryLimitTest` reproduces it | Kept, because the alternative is a loop of out-of-memory exits. Guarantee 5 now states the condition |
-| A writer can retry `CONCURRENT_TRANSACTIONS` for 20 s | The run of seed 120, below | **Open** |
+| A writer can retry `CONCURRENT_TRANSACTIONS` for 20 s | The run of seed 120, below | Open at da48c21; see the next audit |
 
 The review also missed the [leak of graphs](latency-between-faults.md#a-leak-of-graphs). Neither the simulation nor a run of all fault
 kinds can find such a leak, because their generations are short.
@@ -216,3 +216,42 @@ cannot finish its last commit would repeat it forever. That cause is inferred, n
 
 In seed 4417, output stalled for 1.9 s during a leader kill. The standby led after 0.8 s, without a pause. Four seconds later it added a
 worker that had had no tasks since the previous fault.
+
+## The audit at 4f2ae4d
+
+A fourth model that had written none of the engine reviewed the two fixes since da48c21, and the last auditor's change to the simulation.
+
+| Change | Verdict |
+| --- | --- |
+| ae56582 looks up a busy transaction coordinator again | No wrong answer, but incomplete, and without a test; see below |
+| 4f2ae4d defers a new dataflow during `CREATE QUERY` | No wrong answer or deadlock: only a dataflow without a generation waits, and a hold skips those. A creation on any table defers it, and the 30 s restart with each query that joins. The test calls `deferNewDataflows` itself, so it covers neither the call in `CatalogEditor` nor the 30 s limit |
+| 26de670 extends the simulation | As strict. No check or timeout changed, and `ScenarioTest` has only lower bounds on features, so counting fewer cannot hide a failure. The state limit suspends more queries, but compared rows per seed rose from 453 at 028ce24 to 527. The scenario truncates the catalog itself, so `CatalogCompactor` does not run under random faults |
+
+### The repeated lookup asked the same broker
+
+`ClientSession` does not change brokers after `CONCURRENT_TRANSACTIONS`. If its broker is the deposed coordinator, that one names itself
+again. A temporary program reproduced this with three `FakeBroker`s, 60 writers and 5 s of retries:
+
+| Client | Writers that committed |
+| --- | --- |
+| 4f2ae4d | 37 of 60. The others failed with the error of the 23 s stall |
+| 07e4765, which asks another broker | 60 of 60, within 1.4 s |
+
+The mock assumes the inferred behavior of a deposed coordinator, so it does not prove the cause of that stall. No regression test was added.
+
+### Runs
+
+| Seed, run once | Guarantees 1 to 4 | Latency between faults: median, p99, maximum | Stall of a broker cut off from the others |
+| --- | --- | --- | --- |
+| 120 | Held for 78,201,256 rows | 426, 1,138, 1,606 ms | 5.4 s |
+| 12234 | Held for 77,291,057 rows | 395, 1,204, **2,099 ms: failed** | 5.3 s |
+
+The slow row of seed 12234 became final 6.5 s after the cut-off broker was reconnected, and 0.5 s after the test had declared the recovery
+complete. A `DROP QUERY` returned 0.5 s later. No node logged anything until the row arrived, so the cause is unknown, and it is not fixed. The 3,147 ms at
+028ce24 also followed a broker's reconnection.
+
+Builds shared the machine for about 3.5 minutes of that run, and ended a minute before the miss. They overlapped the restart of all nodes, which stalled output for
+68.6 s, against 41.9 s in seed 120. Without a build, a flapping worker stalled output for 7.2 s, a leader cut off from the workers for 8.6 s, and killing both
+coordinators stopped SQL for 23.4 s. The worst figures at da48c21 were 3.8, 6.5 and 14.5 s. The machines differed, so this does not show a regression, nor exclude one.
+
+No simulated seeds ran in this audit, because two more engine changes had replaced 4f2ae4d by the end of the runs.
