@@ -239,3 +239,12 @@ step 525 ms after its watermark, against 480 ms on the third round's machines.
 
 The changed design gets one more run, planned as before but with six minutes. Task 0 now logs when each checkpoint completes, so the
 duration can be counted from the watermark. Both runs are reported.
+
+### The run at f0c6555
+
+`docs/scale.md` has the figures. The pause, the hot symbol and both checkpoint targets held, and the mean checkpoint fell to 902 ms although
+commits were slower. But **the worst query's p99 was 2,445 ms**. Steps were as fast as before (485 ms). The median commit took 128 ms instead of
+69, and its 90th percentile 362 instead of 141. One broker lost 24% of its CPU time throughout, against at most 16% for the busiest one before. That is a
+plausible cause and not a proven one. I did not repeat the run. The two runs cost about 230 core-hours.
+
+What three runs show is that latency on 200 workers follows the slowest of 26 brokers, since a transaction waits for the replicas of all its partitions.

@@ -18,6 +18,7 @@ public final class SimulatedNetwork {
     private static final int LINK_TIMEOUT_MILLIS = 3000;
 
     private final Simulator simulator;
+    private int linkTimeoutMillis = LINK_TIMEOUT_MILLIS;
     private final Map<String, Endpoint> endpoints = new HashMap<>();
     private final Map<List<String>, Link> links = new HashMap<>();
 
@@ -36,6 +37,11 @@ public final class SimulatedNetwork {
     }
 
     /** Returns a transport that replaces any earlier one at {@code address} when it starts. */
+    /** Sets the longest time after which a sender learns that a link has failed. */
+    public void setLinkTimeoutMillis(int linkTimeoutMillis) {
+        this.linkTimeoutMillis = linkTimeoutMillis;
+    }
+
     public Transport createTransport(SimulatedProcess process, String address) {
         return new Endpoint(process, address);
     }
@@ -108,7 +114,7 @@ public final class SimulatedNetwork {
 
         private void reportLoss(String peer) {
             if (failingPeers.add(peer)) {
-                process.createThread().schedule(simulator.getRandom().nextInt(LINK_TIMEOUT_MILLIS), () -> {
+                process.createThread().schedule(simulator.getRandom().nextInt(linkTimeoutMillis), () -> {
                     failingPeers.remove(peer);
                     Objects.requireNonNull(listener).onLinkFailure(peer);
                 });

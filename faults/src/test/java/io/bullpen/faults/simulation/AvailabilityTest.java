@@ -70,9 +70,11 @@ class AvailabilityTest {
 
     @Test
     void replacesKilledLeaderBeforeTheFullLeaseTimeout() {
+        // The host of an exited process closes its connections at once.
+        cluster.getNetwork().setLinkTimeoutMillis(1);
         cluster.getProcess(COORDINATORS.getFirst()).kill();
 
-        assertThat(simulator.runUntil(() -> cluster.findLeader().isPresent(), 2900))
+        assertThat(simulator.runUntil(() -> cluster.findLeader().isPresent(), 2300))
                 .isTrue();
     }
 
