@@ -255,3 +255,27 @@ Builds shared the machine for about 3.5 minutes of that run, and ended a minute 
 coordinators stopped SQL for 23.4 s. The worst figures at da48c21 were 3.8, 6.5 and 14.5 s. The machines differed, so this does not show a regression, nor exclude one.
 
 No simulated seeds ran in this audit, because two more engine changes had replaced 4f2ae4d by the end of the runs.
+
+## The audit at f0c6555
+
+Another model that had written none of the engine reviewed the two fixes since 4f2ae4d.
+
+| Change | Verdict |
+| --- | --- |
+| f0c6555 reports state files and committed output separately | No defect found. Task 0 commits only with both reports from every subtree. They need no checkpoint number, because one checkpoint is open at a time and each task reports once |
+| 07e4765 asks another broker for a busy coordinator | No defect found. It repeats the same request within the same timeout. It still has no regression test |
+| The new pattern of the mutation `checkpoint-waits-for-output` | As strict: it replaces the same future with a completed one |
+
+The simulation detected that mutation, `checkpoint-index`, and a temporary one in which the first task of a row reports committed output without
+waiting for the rest of its row. The 1,500 seeds from 8300000 passed, and 594 of them recovered from index files. The real runs have too few tasks for those.
+
+| Seed, run once | Guarantees 1 to 4 | Latency between faults: median, p99, maximum | Stall of a broker cut off from the others |
+| --- | --- | --- | --- |
+| 31929 | Held for 65,954,106 rows | 259, 1,306, **2,191 ms: failed** | 8.2 s |
+| 31930 | Held for 81,203,549 rows | 399, 1,051, 1,399 ms | 7.7 s |
+
+The slow row of seed 31929 became final 36 s after the queries had started, before any fault. In the preceding 10 s, each second's maximum was 1.2 to 1.6 s.
+The test declared the start complete 0.7 s before that row, and at the same moment a new plan split eight keys. Rows that became final in the next 2.2 s took
+up to 4.3 s, but they overlap the first fault and do not count. A plan change on JVMs that are still compiling is a guess; nothing was profiled, and it is not fixed.
+
+A worker kill followed by a broker kill stalled output for 11.8 and 15.1 s, against at most 8.4 s at da48c21. That difference was not investigated.
