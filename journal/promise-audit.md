@@ -263,7 +263,7 @@ Another model that had written none of the engine reviewed the two fixes since 4
 | Change | Verdict |
 | --- | --- |
 | f0c6555 reports state files and committed output separately | No defect found. Task 0 commits only with both reports from every subtree. They need no checkpoint number, because one checkpoint is open at a time and each task reports once |
-| 07e4765 asks another broker for a busy coordinator | No defect found. It repeats the same request within the same timeout. It still has no regression test |
+| 07e4765 asks another broker for a busy coordinator | No defect found. It repeats the same request within the same timeout. e23ac96 adds its regression test |
 | The new pattern of the mutation `checkpoint-waits-for-output` | As strict: it replaces the same future with a completed one |
 
 The simulation detected that mutation, `checkpoint-index`, and a temporary one in which the first task of a row reports committed output without
