@@ -36,12 +36,12 @@ public final class SimulatedNetwork {
         this.simulator = simulator;
     }
 
-    /** Returns a transport that replaces any earlier one at {@code address} when it starts. */
     /** Sets the longest time after which a sender learns that a link has failed. */
     public void setLinkTimeoutMillis(int linkTimeoutMillis) {
         this.linkTimeoutMillis = linkTimeoutMillis;
     }
 
+    /** Returns a transport that replaces any earlier one at {@code address} when it starts. */
     public Transport createTransport(SimulatedProcess process, String address) {
         return new Endpoint(process, address);
     }
