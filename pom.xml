@@ -8,31 +8,31 @@
   <description>A parallel streaming SQL engine</description>
 
   <modules>
-    <module>data</module>
-    <module>plan</module>
-    <module>sql</module>
-    <module>planner</module>
-    <module>runtime</module>
-    <module>environment</module>
-    <module>security</module>
-    <module>simulation</module>
-    <module>exchange</module>
-    <module>formats</module>
-    <module>statistics</module>
-    <module>kafka</module>
-    <module>broker</module>
-    <module>catalog</module>
-    <module>dataflow</module>
-    <module>cluster</module>
-    <module>session</module>
-    <module>pgwire</module>
-    <module>console</module>
-    <module>fixtures</module>
-    <module>reference</module>
-    <module>generator</module>
-    <module>benchmark</module>
-    <module>cli</module>
-    <module>faults</module>
+    <module>core/data</module>
+    <module>core/plan</module>
+    <module>core/environment</module>
+    <module>core/catalog</module>
+    <module>compiler/sql</module>
+    <module>compiler/planner</module>
+    <module>compiler/statistics</module>
+    <module>engine/runtime</module>
+    <module>engine/exchange</module>
+    <module>engine/dataflow</module>
+    <module>connectors/kafka</module>
+    <module>connectors/formats</module>
+    <module>server/security</module>
+    <module>server/cluster</module>
+    <module>server/session</module>
+    <module>server/pgwire</module>
+    <module>server/console</module>
+    <module>server/cli</module>
+    <module>tools/reference</module>
+    <module>tools/generator</module>
+    <module>tools/broker</module>
+    <module>tools/benchmark</module>
+    <module>testing/simulation</module>
+    <module>testing/fixtures</module>
+    <module>testing/faults</module>
   </modules>
 
   <properties>
@@ -205,11 +205,6 @@
         <groupId>org.apache.calcite</groupId>
         <artifactId>calcite-core</artifactId>
         <version>1.42.0</version>
-      </dependency>
-      <dependency>
-        <groupId>org.codehaus.janino</groupId>
-        <artifactId>janino</artifactId>
-        <version>3.1.12</version>
       </dependency>
       <dependency>
         <groupId>it.unimi.dsi</groupId>

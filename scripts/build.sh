@@ -3,12 +3,12 @@
 
 build_directory=$BULLPEN_HOME/.build
 # shellcheck disable=SC2034 # The scripts that source this file use it.
-jvm_options_directory=$BULLPEN_HOME/cli/src/main/resources/jvm
+jvm_options_directory=$BULLPEN_HOME/server/cli/src/main/resources/jvm
 
 # Hashes contents rather than modification times, so that a build stays valid when the tree is copied.
 compute_source_hash() (
     cd "$BULLPEN_HOME" || exit
-    find pom.xml ./*/pom.xml ./*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum | tr ' ' -
+    find pom.xml ./*/*/pom.xml ./*/*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum | tr ' ' -
 )
 
 # Each build gets its own directory, so that a rebuild never changes the jars of running nodes.
@@ -21,7 +21,7 @@ build_distribution() (
     require_command mvn maven
     rm -rf "$staging"
     cd "$BULLPEN_HOME" || exit
-    if ! mvn --batch-mode --threads 1C --projects "$module" --also-make -Dmaven.test.skip \
+    if ! mvn --batch-mode --threads 1C --projects ":bullpen-$module" --also-make -Dmaven.test.skip \
         -Ddistribution.directory="$staging" package >"$log" 2>&1 </dev/null; then
         grep -m 10 ERROR "$log" >&2 || true
         exit_with_error "the build failed; see $log"

@@ -1,0 +1,188 @@
+package io.bullpen.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.cli.client.SqlConnections;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each PostgreSQL client previews, creates, subscribes to and selects from a query, on real processes. */
+@Timeout(300)
+class ClientDriversTest {
+    /** Yields the trade IDs 0 to 9, each with the sum of the IDs so far. */
+    private static final String QUERY =
+            "SELECT trade_id, SUM(trade_id) OVER (ORDER BY trade_time) AS total FROM trades WHERE trade_id < ";
+
+    private static ProcessCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = new ProcessCluster(directory);
+        cluster.startNodes(1);
+        cluster.runCommand(
+                "generate --preload --rate 100 --duration 10s --partitions 2 --late-share 0 --symbols-file ../../workloads/symbols.csv");
+        cluster.runCommand(
+                "sql -f ../../workloads/schema.sql -c",
+                "CREATE QUERY prices WITH ('start' = 'earliest') AS SELECT * FROM trades");
+    }
+
+    @AfterAll
+    static void killCluster() throws IOException, InterruptedException {
+        cluster.killNodes();
+    }
+
+    @Test
+    void servesPsql() throws IOException, InterruptedException {
+        Path script = Files.writeString(cluster.directory().resolve("script.sql"), """
+                \\set QUIET on
+                \\set bound 10
+                \\set row_count 3
+                %1$s :bound LIMIT :row_count;
+                CREATE QUERY psql WITH ('start' = 'earliest') AS %1$s :bound;
+                DECLARE totals CURSOR FOR SUBSCRIBE psql WHERE trade_id = :bound - 1 FROM EARLIEST;
+                FETCH totals \\gset
+                \\echo :total
+                \\copy (SELECT total FROM psql WHERE trade_id > 7) TO STDOUT
+                """.formatted(QUERY));
+        assertThat(runPsql("\\i " + script)).containsExactly("0|0", "1|1", "2|3", "45", "36", "45");
+    }
+
+    @Test
+    void describesRelationsToPsql() throws IOException, InterruptedException {
+        assertThat(runPsql("\\dt")).containsExactly("public|symbols|table|", "public|trades|stream|");
+        assertThat(runPsql("\\d")).contains("public|trades|stream|", "public|prices|query|bullpen");
+        assertThat(runPsql("\\dv pri*")).containsExactly("public|prices|query|bullpen");
+        for (String command : List.of("\\d trades", "\\d+ public.trades", "\\d prices", "\\d+ prices")) {
+            assertThat(runPsql(command))
+                    .hasSize(7)
+                    .anyMatch(line -> line.startsWith("price|DECIMAL(18, 4)||not null|"));
+        }
+        cluster.startPsql("\\d missing").awaitResult().assertFailure("Did not find any relation");
+        cluster.startPsql("\\df").awaitResult().assertFailure("SHOW TABLES");
+    }
+
+    @Test
+    void cancelsPsqlSubscriptionOnInterrupt() throws IOException, InterruptedException {
+        ProcessCluster.ClientProcess psql = cluster.startPsql("COPY (SUBSCRIBE prices FROM EARLIEST) TO STDOUT");
+        while (psql.process().isAlive() && Files.size(psql.output()) == 0) {
+            Thread.sleep(20);
+        }
+        cluster.startClient(List.of("sh", "-c", "kill -INT " + psql.process().pid()))
+                .awaitResult()
+                .assertSuccess();
+        psql.awaitResult().assertFailure("canceling statement");
+    }
+
+    @Test
+    void streamsToOwnClientUntilItsOutputCloses() {
+        StringWriter lines = new StringWriter();
+        StringWriter errors = new StringWriter();
+        PrintWriter output = new PrintWriter(lines) {
+            @Override
+            public boolean checkError() {
+                return lines.toString().lines().count() == 2;
+            }
+        };
+        BullpenCommand.createCommandLine()
+                .setOut(output)
+                .setErr(new PrintWriter(errors))
+                .execute(
+                        "sql",
+                        "--data-dir=" + cluster.directory(),
+                        "-c",
+                        "SUBSCRIBE prices WHERE trade_id = 7 FROM EARLIEST");
+        assertThat(lines.toString().replace("\"", "")).matches("trade_id,.*,bullpen_position\n7,.*\n");
+        assertThat(errors.toString()).contains("the output is closed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extended"})
+    void servesJdbc(String mode) throws IOException, SQLException {
+        String url = cluster.readStatus().sql();
+        try (Connection connection =
+                SqlConnections.openConnection(url + (url.contains("?") ? "&" : "?") + "preferQueryMode=" + mode)) {
+            assertThat(readColumn(connection, 2, QUERY + "? LIMIT ?", 10, 3)).containsExactly("0", "1", "3");
+            executeStatement(connection, "CREATE QUERY " + mode + " WITH ('start' = 'earliest') AS " + QUERY + "?", 10);
+            executeStatement(
+                    connection,
+                    "DECLARE initial CURSOR FOR SUBSCRIBE " + mode + " WHERE trade_id > ? FROM EARLIEST",
+                    6);
+            String position = readColumn(connection, 3, "FETCH initial").getFirst();
+            executeStatement(connection, "DECLARE resumed CURSOR FOR SUBSCRIBE " + mode + " FROM ?", position);
+            assertThat(readColumn(connection, 2, "FETCH 2 FROM resumed")).containsExactly("36", "45");
+            try (var statement = connection.createStatement()) {
+                statement.setQueryTimeout(1);
+                assertThatThrownBy(() -> statement.execute("SUBSCRIBE " + mode))
+                        .hasMessageContaining("canceling statement");
+            }
+            assertThat(readColumn(connection, 1, "SELECT total FROM " + mode + " WHERE trade_id >= ? LIMIT ?", 4, 2L))
+                    .containsExactly("10", "15");
+        }
+    }
+
+    @Test
+    void servesPsycopg() throws IOException, InterruptedException {
+        runScript(System.getenv().getOrDefault("PYTHON", "python3"), "psycopg_client.py");
+    }
+
+    @Test
+    void servesNodePostgres() throws IOException, InterruptedException {
+        runScript("node", "node_client.mjs");
+    }
+
+    private static void runScript(String interpreter, String script) throws IOException, InterruptedException {
+        List<String> command = List.of(
+                interpreter, "src/test/clients/" + script, cluster.readStatus().sql(), QUERY);
+        assertThat(cluster.startClient(command).awaitResult().assertSuccess().lines())
+                .containsExactly(
+                        "previewed 0 1 3", "subscribed 28", "resumed 36 45", "canceled 57014", "selected 10 15");
+    }
+
+    private static List<String> runPsql(String command) throws IOException, InterruptedException {
+        return cluster.startPsql(command).awaitResult().assertSuccess().lines().toList();
+    }
+
+    private static List<String> readColumn(Connection connection, int column, String sql, Object... parameters)
+            throws SQLException {
+        try (PreparedStatement statement = bindParameters(connection, sql, parameters);
+                ResultSet rows = statement.executeQuery()) {
+            List<String> values = new ArrayList<>();
+            while (rows.next()) {
+                values.add(rows.getString(column));
+            }
+            return values;
+        }
+    }
+
+    private static void executeStatement(Connection connection, String sql, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = bindParameters(connection, sql, parameters)) {
+            statement.execute();
+        }
+    }
+
+    private static PreparedStatement bindParameters(Connection connection, String sql, Object... parameters)
+            throws SQLException {
+        PreparedStatement statement = connection.prepareStatement(sql);
+        for (int index = 0; index < parameters.length; index++) {
+            statement.setObject(index + 1, parameters[index]);
+        }
+        return statement;
+    }
+}

@@ -1,0 +1,177 @@
+package io.bullpen.cli;
+
+import static org.apache.kafka.common.acl.AclOperation.CREATE;
+import static org.apache.kafka.common.acl.AclOperation.DELETE;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE_CONFIGS;
+import static org.apache.kafka.common.acl.AclOperation.READ;
+import static org.apache.kafka.common.acl.AclOperation.WRITE;
+import static org.apache.kafka.common.resource.ResourceType.TOPIC;
+import static org.apache.kafka.common.resource.ResourceType.TRANSACTIONAL_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.cli.local.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs secured node processes against secured brokers, with only the Kafka permissions that are documented. */
+class SecuredClusterTest {
+    private static final String FEED_OPTIONS = " --preload --rate 1000 --duration 5s --partitions 2 --symbols 100";
+    private static final String SELECT_SQL = " AS SELECT trade_time, symbol FROM trades";
+
+    private final Path directory;
+    private final ProcessCluster cluster;
+
+    SecuredClusterTest(@TempDir Path directory) {
+        this.directory = directory;
+        cluster = new ProcessCluster(directory.resolve("cluster"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"coordinator, --credentials", "worker, --credentials", "broker, --insecure"})
+    void refusesToListenBeyondLoopbackWithoutSecurity(String role, String correction) {
+        CommandResult.runOnCluster(directory, role + " --host 0.0.0.0")
+                .assertFailure("not a loopback address", correction);
+    }
+
+    @Test
+    void runsMainJobAndRefusesUnauthorizedAccess() throws Exception {
+        try (SecuredBroker broker = new SecuredBroker(directory.resolve("home"))) {
+            try {
+                startWithDocumentedPermissions(broker);
+                assertThat(cluster.runCommand(
+                                "bench --workload ../../workloads --queries standard.sql --json" + FEED_OPTIONS))
+                        .containsPattern("\"equals_reference\" ?: ?true");
+                checkUsers();
+                checkUnknownNodeIsRefused(broker);
+                checkTableOnReadOnlyCluster();
+            } finally {
+                cluster.killNodes();
+            }
+        }
+    }
+
+    private void startWithDocumentedPermissions(SecuredBroker broker) throws Exception {
+        String options =
+                " --prefix staging --credentials " + createCredentials("credentials") + broker.formatOptions("engine");
+        String start =
+                "cluster start --threads 1 --worker-heap 768m --base-port " + ProcessCluster.findBasePort() + options;
+        broker.grantOperations(TOPIC, "trades", READ, DESCRIBE_CONFIGS, CREATE, WRITE);
+        broker.grantOperations(TOPIC, "staging.", CREATE, DESCRIBE_CONFIGS, READ, WRITE);
+        broker.grantOperations(TRANSACTIONAL_ID, "staging.", WRITE);
+        CommandResult.runOnCluster(cluster.directory(), start + " --workers 0")
+                .assertFailure("[DELETE]", "staging.catalog");
+
+        broker.grantOperations(TOPIC, "staging.", DELETE);
+        assertThat(cluster.runCommand(start + " --workers 2")).contains("https://");
+    }
+
+    private void checkUsers() throws Exception {
+        cluster.startPsql("CREATE USER ann PASSWORD 'first'", "CREATE USER bob PASSWORD 'second'")
+                .awaitResult()
+                .assertSuccess();
+        runSqlAs("ann:second", "SHOW QUERIES").assertFailure("password authentication failed");
+        runSqlAs("ann:first", "CREATE QUERY ticks" + SELECT_SQL).assertSuccess();
+        for (String sql :
+                List.of("DROP QUERY ticks", "ALTER QUERY ticks RESUME", "CREATE OR REPLACE QUERY ticks" + SELECT_SQL)) {
+            runSqlAs("bob:second", sql).assertFailure("42501", "query \"ticks\" of user \"ann\"");
+        }
+        CommandResult.runOnCluster(cluster.directory(), "sql -c", "DROP USER ann")
+                .assertFailure("owns query \"ticks\"");
+        runSqlAs("ann:first", "DROP QUERY ticks").assertSuccess();
+    }
+
+    /** The worker has access to Kafka, so it finds the coordinator. */
+    private void checkUnknownNodeIsRefused(SecuredBroker broker) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                BullpenCommand.class.getName()));
+        String arguments =
+                "worker --id unknown --threads 1 --exit-with-parent --prefix staging --credentials %s --data-dir %s%s"
+                        .formatted(createCredentials("other-credentials"), directory, broker.formatOptions("engine"));
+        command.addAll(List.of(arguments.split(" ")));
+        Process worker = cluster.startClient(command).process();
+        try {
+            assertThat(Polling.waitUntil(
+                            Duration.ofMinutes(2),
+                            () -> readLog("coordinator-1").contains("Refusing the connection")))
+                    .isTrue();
+            assertThat(cluster.runCommand("sql -c", "SHOW WORKERS"))
+                    .contains("worker-2")
+                    .doesNotContain("unknown");
+        } finally {
+            worker.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Both clusters have a topic {@code trades}, but only this one has JSON records. */
+    private void checkTableOnReadOnlyCluster() throws Exception {
+        try (SecuredBroker feed = new SecuredBroker(directory.resolve("feed"))) {
+            cluster.runCommand("generate --format json --symbols-file ../../workloads/symbols.csv" + FEED_OPTIONS
+                    + feed.formatOptions("admin"));
+            String create = formatRemoteTable(
+                    feed, "${file:%s:sasl.jaas.config}".formatted(feed.writeClientProperties("engine")));
+            CommandResult.runOnCluster(cluster.directory(), "sql -c", formatRemoteTable(feed, "literal"))
+                    .assertFailure("is a secret");
+            CommandResult.runOnCluster(cluster.directory(), "sql -c", formatRemoteTable(feed, "${env:UNSET_LOGIN}"))
+                    .assertFailure("UNSET_LOGIN", "every node");
+            CommandResult.runOnCluster(cluster.directory(), "sql -c", create).assertFailure("authorization failed");
+
+            feed.grantOperations(TOPIC, "trades", READ, DESCRIBE_CONFIGS);
+            cluster.runCommand(
+                    "sql -c", create, "-c", "CREATE QUERY copied WITH ('start' = 'earliest') AS SELECT * FROM feed");
+            assertThat(cluster.runCommand("verify --query copied")).contains("equals the reference");
+            assertThat(cluster.runCommand("sql -c", "SELECT symbol FROM feed LIMIT 3"))
+                    .contains("3 rows");
+            assertThat(cluster.runCommand("sql -c", "SHOW TABLES; DESCRIBE feed")
+                            + readLog("coordinator-1")
+                            + readLog("worker-1"))
+                    .contains(feed.getAddress())
+                    .doesNotContain(SecuredBroker.PASSWORD);
+        }
+    }
+
+    private static String formatRemoteTable(SecuredBroker feed, String login) {
+        Map<String, String> properties = new TreeMap<>(feed.listPublicProperties());
+        properties.putAll(Map.of("bootstrap.servers", feed.getAddress(), "sasl.jaas.config", login));
+        return """
+                CREATE TABLE feed (symbol VARCHAR, trade_time TIMESTAMP(6) NOT NULL,
+                  WATERMARK FOR trade_time AS trade_time - INTERVAL '0.2' SECOND)
+                WITH ('topic' = 'trades', 'format' = 'json', %s)
+                """.formatted(properties.entrySet().stream()
+                .map(property -> "'properties.%s' = '%s'".formatted(property.getKey(), property.getValue()))
+                .collect(Collectors.joining(",\n")));
+    }
+
+    private Path createCredentials(String name) {
+        CommandResult.runCommand("credentials", directory.resolve(name).toString())
+                .assertSuccess();
+        return directory.resolve(name);
+    }
+
+    private CommandResult runSqlAs(String userAndPassword, String sql) throws IOException {
+        return CommandResult.runCommand(
+                "sql",
+                "--url",
+                cluster.readStatus().sql().replace("//bullpen@", "//" + userAndPassword + "@"),
+                "-c",
+                sql);
+    }
+
+    private String readLog(String nodeId) throws IOException {
+        return Files.readString(cluster.directory().resolve(nodeId, "node.log"));
+    }
+}

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.bullpen</groupId>
+    <artifactId>bullpen</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>bullpen-pgwire</artifactId>
+  <description>The PostgreSQL wire protocol</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-session</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
