@@ -1,16 +1,16 @@
 package io.bullpen.kafka;
 
 import io.bullpen.kafka.batch.BatchEncoder;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What the writer and the appender share: writes run in order, and the first failure is final. */
 abstract sealed class BatchProducer implements AutoCloseable permits KafkaLogAppender, KafkaLogWriter {
-    final ClientSession session;
+    final BrokerSession session;
     final BatchEncoder encoder;
 
-    BatchProducer(ClientSession session, BatchEncoder encoder) {
+    BatchProducer(BrokerSession session, BatchEncoder encoder) {
         this.session = session;
         this.encoder = encoder;
     }

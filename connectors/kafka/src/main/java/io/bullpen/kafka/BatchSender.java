@@ -7,7 +7,8 @@ import io.bullpen.kafka.batch.OutgoingBatch;
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.PartitionLeader;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -44,7 +45,7 @@ final class BatchSender {
     private static final int MAX_REQUEST_BYTES = 4 << 20;
     private static final short ALL_REPLICAS = -1;
 
-    private final ClientSession session;
+    private final BrokerSession session;
     private final ProducerIdentity producer;
     private final Map<LogPartition, Integer> nextSequences = new HashMap<>();
 
@@ -61,7 +62,7 @@ final class BatchSender {
         }
     }
 
-    BatchSender(ClientSession session, ProducerIdentity producer) {
+    BatchSender(BrokerSession session, ProducerIdentity producer) {
         this.session = session;
         this.producer = producer;
     }
@@ -165,11 +166,14 @@ final class BatchSender {
             if (response.index() == delivery.partition().index()) {
                 Errors error = Errors.forCode(response.errorCode());
                 if (error != Errors.NONE) {
-                    throw error.exception("partition %s refused a batch of %d bytes: %s"
-                            .formatted(
-                                    delivery.partition(),
-                                    delivery.batch().buffer().limit(),
-                                    Objects.requireNonNullElse(response.errorMessage(), error.message())));
+                    throw LogErrors.createTopicError(
+                            error,
+                            delivery.partition().topic(),
+                            "partition %s refused a batch of %d bytes: %s"
+                                    .formatted(
+                                            delivery.partition(),
+                                            delivery.batch().buffer().limit(),
+                                            Objects.requireNonNullElse(response.errorMessage(), error.message())));
                 }
                 return response.baseOffset();
             }

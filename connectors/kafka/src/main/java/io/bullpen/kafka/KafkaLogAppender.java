@@ -6,7 +6,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.BatchSet;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +49,7 @@ final class KafkaLogAppender extends BatchProducer implements LogAppender {
     }
 
     /** Runs on the session's thread. */
-    KafkaLogAppender(ClientSession session, BatchEncoder encoder) {
+    KafkaLogAppender(BrokerSession session, BatchEncoder encoder) {
         super(session, encoder);
         sender = new BatchSender(session, new TransactionCoordinatorClient(session, null).initializeProducer());
     }

@@ -12,7 +12,8 @@ import io.bullpen.kafka.batch.BatchDecompressor;
 import io.bullpen.kafka.batch.CommittedBatches;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MissingPartitionException;
 import io.bullpen.kafka.client.MonotonicTime;
 import io.bullpen.kafka.client.PartitionLeader;
@@ -46,7 +47,7 @@ final class KafkaLogReader implements LogReader {
     private static final int MAX_SHARED_WAIT_MILLIS = 50;
     private static final int LEADER_CHECK_MILLIS = 2000;
 
-    private final ClientSession session;
+    private final BrokerSession session;
     private final ReceiveArena arena;
     private final BatchDecompressor decompressor = new BatchDecompressor();
     private final Map<PartitionId, ReadPosition> positions = new HashMap<>();
@@ -65,7 +66,7 @@ final class KafkaLogReader implements LogReader {
 
     private record PartitionId(Uuid topicId, int index) {}
 
-    KafkaLogReader(ClientSession session, ReceiveArena arena) {
+    KafkaLogReader(BrokerSession session, ReceiveArena arena) {
         this.session = session;
         this.arena = arena;
     }
@@ -147,11 +148,14 @@ final class KafkaLogReader implements LogReader {
         try {
             leader = session.getMetadata().getLeader(fetch.partition());
         } catch (MissingPartitionException _) {
-            throw new MissingPartitionException(describeFetch(fetch) + " is missing: the partition does not exist");
+            throw new MissingPartitionException(
+                    fetch.partition().topic(), describeFetch(fetch) + " is missing: the partition does not exist");
         }
         if (fetch.topicId() != null && !fetch.topicId().equals(leader.topicId().toString())) {
-            throw new MissingPartitionException("%s is missing: the topic was created again, with ID %s instead of %s"
-                    .formatted(describeFetch(fetch), leader.topicId(), fetch.topicId()));
+            throw new MissingPartitionException(
+                    fetch.partition().topic(),
+                    "%s is missing: the topic was created again, with ID %s instead of %s"
+                            .formatted(describeFetch(fetch), leader.topicId(), fetch.topicId()));
         }
         return leader;
     }
@@ -231,11 +235,13 @@ final class KafkaLogReader implements LogReader {
             }
             throw new LogException(
                     Reason.DATA_MISSING,
+                    fetch.partition().topic(),
                     describeFetch(fetch) + " is missing: retention, deletion or truncation removed it",
                     null);
         }
         if (error != Errors.NONE) {
-            throw error.exception(describeFetch(fetch) + ": " + error.message());
+            throw LogErrors.createTopicError(
+                    error, fetch.partition().topic(), describeFetch(fetch) + ": " + error.message());
         }
     }
 

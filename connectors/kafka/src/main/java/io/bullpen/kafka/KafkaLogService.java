@@ -15,7 +15,7 @@ import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.BrokerHealth;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.ReceiveArena;
 import io.bullpen.kafka.client.RetryPolicy;
@@ -81,8 +81,8 @@ public final class KafkaLogService implements LogService {
     private final RetryPolicy retryPolicy;
     private final CompressionType compression;
     private final PagePool pagePool = new PagePool();
-    private final Set<ClientSession> sessions = ConcurrentHashMap.newKeySet();
-    private final Queue<ClientSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
+    private final Set<BrokerSession> sessions = ConcurrentHashMap.newKeySet();
+    private final Queue<BrokerSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
     private final BrokerHealth health;
     private final Admin admin;
     private final TopicCreator topicCreator;
@@ -230,7 +230,7 @@ public final class KafkaLogService implements LogService {
     /** Also closes every reader, writer and appender. */
     @Override
     public void close() {
-        sessions.forEach(ClientSession::close);
+        sessions.forEach(BrokerSession::close);
         admin.close(Duration.ZERO);
     }
 
@@ -246,8 +246,8 @@ public final class KafkaLogService implements LogService {
     }
 
     private <P> CompletableFuture<P> openProducer(
-            String action, int maxBatchBytes, BiFunction<ClientSession, BatchEncoder, P> constructor) {
-        ClientSession session = openSession(MemoryPool.NONE);
+            String action, int maxBatchBytes, BiFunction<BrokerSession, BatchEncoder, P> constructor) {
+        BrokerSession session = openSession(MemoryPool.NONE);
         return session.submitOperation(
                         action,
                         () -> constructor.apply(session, new BatchEncoder(pagePool, compression, maxBatchBytes)))
@@ -258,14 +258,14 @@ public final class KafkaLogService implements LogService {
                 });
     }
 
-    private ClientSession openSession(MemoryPool responseMemory) {
-        ClientSession session = new ClientSession(configuration, retryPolicy, health, responseMemory, sessions::remove);
+    private BrokerSession openSession(MemoryPool responseMemory) {
+        BrokerSession session = new BrokerSession(configuration, retryPolicy, health, responseMemory, sessions::remove);
         sessions.add(session);
         return session;
     }
 
-    private <T> CompletableFuture<T> callOnIdleSession(String action, Function<ClientSession, T> operation) {
-        ClientSession session = Objects.requireNonNullElseGet(idleSessions.poll(), () -> openSession(MemoryPool.NONE));
+    private <T> CompletableFuture<T> callOnIdleSession(String action, Function<BrokerSession, T> operation) {
+        BrokerSession session = Objects.requireNonNullElseGet(idleSessions.poll(), () -> openSession(MemoryPool.NONE));
         return session.submitOperation(action + " on Kafka at " + bootstrapServers, () -> operation.apply(session))
                 .whenComplete((_, _) -> {
                     if (!idleSessions.offer(session)) {

@@ -7,7 +7,7 @@ import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.BatchSet;
 import io.bullpen.kafka.batch.ProducerIdentity;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +20,7 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private ProducerIdentity producer;
 
     /** Fences earlier writers. Runs on the session's thread. */
-    KafkaLogWriter(ClientSession session, BatchEncoder encoder, String transactionalId) {
+    KafkaLogWriter(BrokerSession session, BatchEncoder encoder, String transactionalId) {
         super(session, encoder);
         commitAction = "commit a transaction of \"%s\"".formatted(transactionalId);
         coordinator = new TransactionCoordinatorClient(session, transactionalId);

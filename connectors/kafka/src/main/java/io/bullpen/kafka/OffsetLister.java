@@ -4,7 +4,7 @@ import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.client.BrokerCall;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.PartitionLeader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +22,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** Lists a topic's offsets from confirmed leaders. The admin client would accept the answer of a deposed one. */
-record OffsetLister(ClientSession session, String topic) {
+record OffsetLister(BrokerSession session, String topic) {
     /** Runs on the session's thread. */
     List<OffsetRange> listRanges() {
         return session.callWithRetries(() -> {
@@ -45,7 +45,7 @@ record OffsetLister(ClientSession session, String topic) {
     }
 
     /** Asks the loaded leaders of {@code partitions}, all at once, for the offsets at {@code timestamp}. */
-    static Map<LogPartition, Long> listOffsets(ClientSession session, List<LogPartition> partitions, long timestamp) {
+    static Map<LogPartition, Long> listOffsets(BrokerSession session, List<LogPartition> partitions, long timestamp) {
         Map<Node, Map<String, ListOffsetsTopic>> requests = new LinkedHashMap<>();
         for (LogPartition partition : partitions) {
             PartitionLeader leader = session.getMetadata().getLeader(partition);

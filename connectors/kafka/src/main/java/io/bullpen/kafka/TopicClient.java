@@ -2,7 +2,7 @@ package io.bullpen.kafka;
 
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.client.BrokerClient;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +22,7 @@ import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** Describes or deletes a topic, on the session's thread. The admin client would also ask a broker that is cut off. */
-record TopicClient(ClientSession session, String topic) {
+record TopicClient(BrokerSession session, String topic) {
     Optional<TopicDescription> describeTopic() {
         return session.callWithRetries(() -> {
             Node broker = session.getMetadata().getAnyBroker();
@@ -40,7 +40,8 @@ record TopicClient(ClientSession session, String topic) {
                     metadata.partitions().size(),
                     TimestampType.LOG_APPEND_TIME.name.equals(settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG)),
                     settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
-                            .contains(TopicConfig.CLEANUP_POLICY_COMPACT)));
+                            .contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+                    Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"))));
         });
     }
 
@@ -61,8 +62,10 @@ record TopicClient(ClientSession session, String topic) {
         var resource = new DescribeConfigsResource()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName(topic)
-                .setConfigurationKeys(
-                        List.of(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TopicConfig.CLEANUP_POLICY_CONFIG));
+                .setConfigurationKeys(List.of(
+                        TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
+                        TopicConfig.CLEANUP_POLICY_CONFIG,
+                        TopicConfig.RETENTION_MS_CONFIG));
         var request =
                 new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData().setResources(List.of(resource)));
         var result = session.getClient()

@@ -3,7 +3,7 @@ package io.bullpen.kafka;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MetadataCache;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class TopicCreator {
     /** A controller accepts at most 10,000 partitions in one request. */
     private static final int MAX_TOPICS_PER_REQUEST = 32;
 
-    private final ClientSession session;
+    private final BrokerSession session;
     private final BlockingQueue<Creation> queue = new LinkedBlockingQueue<>();
 
     private record Creation(CreatableTopic topic, CompletableFuture<Void> result) {
@@ -42,7 +42,7 @@ final class TopicCreator {
         }
     }
 
-    TopicCreator(ClientSession session) {
+    TopicCreator(BrokerSession session) {
         this.session = session;
     }
 

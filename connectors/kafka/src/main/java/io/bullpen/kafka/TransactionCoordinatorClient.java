@@ -4,7 +4,7 @@ import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.batch.ProducerIdentity;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -48,11 +48,11 @@ final class TransactionCoordinatorClient {
     private static final Set<Errors> PARTITION_ERRORS = Set.of(
             Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED, Errors.OPERATION_NOT_ATTEMPTED);
 
-    private final ClientSession session;
+    private final BrokerSession session;
     private final @Nullable String transactionalId;
     private @Nullable Node coordinator;
 
-    TransactionCoordinatorClient(ClientSession session, @Nullable String transactionalId) {
+    TransactionCoordinatorClient(BrokerSession session, @Nullable String transactionalId) {
         this.session = session;
         this.transactionalId = transactionalId;
     }
@@ -63,7 +63,7 @@ final class TransactionCoordinatorClient {
                 .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS));
     }
 
-    static Map<String, Node> findCoordinators(ClientSession session, List<String> transactionalIds) {
+    static Map<String, Node> findCoordinators(BrokerSession session, List<String> transactionalIds) {
         var request = new FindCoordinatorRequestData()
                 .setKeyType(CoordinatorType.TRANSACTION.id())
                 .setCoordinatorKeys(transactionalIds);

@@ -1,7 +1,7 @@
 package io.bullpen.kafka;
 
 import io.bullpen.kafka.client.BrokerCall;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,7 +13,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 
 /** Fences many transactional IDs with one coordinator lookup and one pipelined round of requests per attempt. */
-record WriterFencer(ClientSession session) {
+record WriterFencer(BrokerSession session) {
     /** Returns when each open transaction has ended, with its markers written. Runs on the session's thread. */
     void fenceWriters(List<String> transactionalIds) {
         Set<String> pendingIds = new LinkedHashSet<>(transactionalIds);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerHealth;
-import io.bullpen.kafka.client.ClientSession;
+import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.RetryPolicy;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Broker 0 is a transaction coordinator that is cut off and still names itself, while the others name broker 1. */
 class DeposedCoordinatorTest {
     private final List<FakeBroker> brokers = new ArrayList<>();
-    private final List<ClientSession> sessions = new ArrayList<>();
+    private final List<BrokerSession> sessions = new ArrayList<>();
     private volatile boolean deposed;
 
     DeposedCoordinatorTest() throws IOException {
@@ -37,7 +37,7 @@ class DeposedCoordinatorTest {
 
     @AfterEach
     void closeAll() throws IOException {
-        sessions.forEach(ClientSession::close);
+        sessions.forEach(BrokerSession::close);
         for (FakeBroker broker : brokers) {
             broker.close();
         }
@@ -64,7 +64,7 @@ class DeposedCoordinatorTest {
         var configuration = new AdminClientConfig(Map.of(
                 AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG,
                 brokers.stream().map(broker -> "127.0.0.1:" + broker.getPort()).toList()));
-        var session = new ClientSession(
+        var session = new BrokerSession(
                 configuration, RetryPolicy.DEFAULT, new BrokerHealth(configuration), MemoryPool.NONE, _ -> {});
         sessions.add(session);
         var client = new TransactionCoordinatorClient(session, "writer");

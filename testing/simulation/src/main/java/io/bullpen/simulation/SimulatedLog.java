@@ -12,6 +12,7 @@ import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.TopicDescription;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class SimulatedLog {
     private final Simulator simulator;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<String, Producer> producers = new HashMap<>();
+    private final Set<String> readOnlyTopics = new HashSet<>();
     private int maxMarkerDelayMillis = 20;
     private double failureProbability;
     private long nextId;
@@ -65,6 +67,15 @@ public final class SimulatedLog {
     /** Changes only the description of the topic: no record is removed. */
     public void markCompacted(String name) {
         topics.computeIfPresent(name, (_, topic) -> new Topic(topic.id(), topic.partitions(), /* compacted= */ true));
+    }
+
+    /** Grants or revokes the permission of transactional writers for topic {@code name}. */
+    public void setWritable(String name, boolean writable) {
+        if (writable) {
+            readOnlyTopics.remove(name);
+        } else {
+            readOnlyTopics.add(name);
+        }
     }
 
     public void deleteTopic(String name) {
@@ -117,13 +128,17 @@ public final class SimulatedLog {
     Optional<TopicDescription> describeTopic(String name) {
         return Optional.ofNullable(topics.get(name))
                 .map(topic -> new TopicDescription(
-                        topic.id(), topic.partitions().size(), /* logAppendTime= */ true, topic.compacted()));
+                        topic.id(),
+                        topic.partitions().size(),
+                        /* logAppendTime= */ true,
+                        topic.compacted(),
+                        /* retentionMillis= */ -1));
     }
 
     List<SimulatedPartition> getPartitions(String name) {
         Topic topic = topics.get(name);
         if (topic == null) {
-            throw new LogException(LogException.Reason.DATA_MISSING, "topic " + name + " does not exist", null);
+            throw new LogException(LogException.Reason.DATA_MISSING, name, "topic " + name + " does not exist", null);
         }
         return topic.partitions();
     }
@@ -155,6 +170,10 @@ public final class SimulatedLog {
 
         OffsetRange appendChunk(RecordChunk chunk) {
             requireCurrentEpoch();
+            String topic = chunk.partition().topic();
+            if (readOnlyTopics.contains(topic)) {
+                throw new LogException(LogException.Reason.REFUSED, topic, "topic " + topic + " denies writes", null);
+            }
             if (openPartitions.isEmpty()) {
                 long startedId = transactionId;
                 simulator.schedule(TRANSACTION_TIMEOUT_MILLIS, () -> {

@@ -12,6 +12,7 @@ import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Translates the exceptions of kafka-clients. */
 public final class LogErrors {
@@ -25,7 +26,20 @@ public final class LogErrors {
         if (failure instanceof CompletionException && failure.getCause() != null) {
             return translateFailure(action, failure.getCause());
         }
-        return new LogException(findReason(failure), "cannot %s: %s".formatted(action, failure.getMessage()), failure);
+        return new LogException(
+                findReason(failure),
+                failure instanceof MissingPartitionException missing ? missing.getTopic() : null,
+                "cannot %s: %s".formatted(action, failure.getMessage()),
+                failure);
+    }
+
+    /** Returns the exception for an {@code error} that a broker reported for {@code topic} or one of its partitions. */
+    public static RuntimeException createTopicError(Errors error, String topic, String message) {
+        return switch (error) {
+            case TOPIC_AUTHORIZATION_FAILED, MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE, INVALID_RECORD ->
+                new LogException(Reason.REFUSED, topic, message, error.exception(message));
+            default -> error.exception(message);
+        };
     }
 
     private static Reason findReason(Throwable failure) {

@@ -126,6 +126,7 @@ public final class MetadataCache {
         PartitionLeader leader = leaders.get(partition);
         if (leader == null || !validPartitions.contains(partition)) {
             throw new MissingPartitionException(
+                    partition.topic(),
                     "partition %d of topic \"%s\" does not exist".formatted(partition.index(), partition.topic()));
         }
         if (leader.broker().isEmpty()) {
@@ -143,7 +144,8 @@ public final class MetadataCache {
         for (var topic : response.data().topics()) {
             Errors error = Errors.forCode(topic.errorCode());
             if (error != Errors.NONE && error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
-                throw error.exception("topic \"%s\": %s".formatted(topic.name(), error.message()));
+                throw LogErrors.createTopicError(
+                        error, topic.name(), "topic \"%s\": %s".formatted(topic.name(), error.message()));
             }
             for (var reported : topic.partitions()) {
                 LogPartition partition = new LogPartition(topic.name(), reported.partitionIndex());

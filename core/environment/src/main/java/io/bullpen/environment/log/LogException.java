@@ -5,14 +5,25 @@ import org.jspecify.annotations.Nullable;
 /** A failed operation on the log. */
 public final class LogException extends RuntimeException {
     private final Reason reason;
+    private final @Nullable String topic;
 
     public LogException(Reason reason, String message, @Nullable Throwable cause) {
+        this(reason, null, message, cause);
+    }
+
+    public LogException(Reason reason, @Nullable String topic, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.reason = reason;
+        this.topic = topic;
     }
 
     public Reason getReason() {
         return reason;
+    }
+
+    /** Returns the topic that is missing or that refused the operation, or null if the cause is not a single topic. */
+    public @Nullable String getTopic() {
+        return topic;
     }
 
     /** What the caller can conclude. */

@@ -6,5 +6,7 @@ package io.bullpen.environment.log;
  * @param id differs after the topic is deleted and created again
  * @param logAppendTime true if the broker assigns record timestamps
  * @param compacted true if the broker removes a record when a later one has its key
+ * @param retentionMillis the age at which the broker may delete a record, or -1 for no limit
  */
-public record TopicDescription(String id, int partitionCount, boolean logAppendTime, boolean compacted) {}
+public record TopicDescription(
+        String id, int partitionCount, boolean logAppendTime, boolean compacted, long retentionMillis) {}

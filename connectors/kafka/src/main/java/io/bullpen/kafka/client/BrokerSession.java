@@ -17,20 +17,20 @@ import org.apache.kafka.common.requests.AbstractResponse;
  * The connections and metadata of one reader or writer, and the thread that runs its operations in order. The thread is
  * virtual, so operations are sequential code and a process still needs only one I/O thread per core.
  */
-public final class ClientSession implements AutoCloseable {
+public final class BrokerSession implements AutoCloseable {
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofVirtual().name("kafka-client").factory());
     private final BrokerClient client;
     private final MetadataCache metadata;
     private final RetryPolicy retryPolicy;
-    private final Consumer<ClientSession> closeListener;
+    private final Consumer<BrokerSession> closeListener;
 
-    public ClientSession(
+    public BrokerSession(
             AdminClientConfig configuration,
             RetryPolicy retryPolicy,
             BrokerHealth health,
             MemoryPool responseMemory,
-            Consumer<ClientSession> closeListener) {
+            Consumer<BrokerSession> closeListener) {
         this.retryPolicy = retryPolicy;
         this.closeListener = closeListener;
         client = new BrokerClient(configuration, health, responseMemory);
