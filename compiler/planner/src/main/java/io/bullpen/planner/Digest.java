@@ -4,6 +4,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.StoredEnums;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -68,9 +69,10 @@ final class Digest {
 
     private static void writePart(ByteWriter target, Object part) {
         switch (part) {
-            case String _, Number _, Boolean _, Enum<?> _ -> target.writeString(part.toString());
+            case String _, Number _, Boolean _ -> target.writeString(part.toString());
+            case Enum<?> constant -> target.writeString(StoredEnums.getName(constant));
             case List<?> list -> writeParts(target, list.toArray());
-            case SqlType type -> target.writeString(type.toString());
+            case SqlType type -> target.writeString(encodeType(type));
             case ColumnReference column -> writeParts(target, "column", column.name(), column.type());
             case Literal literal -> writeParts(target, "literal", toList(literal.text()), literal.type());
             case Call call -> writeParts(target, call.function(), call.arguments(), call.type());
@@ -105,6 +107,16 @@ final class Digest {
                 writeParts(target, "output", output.query().id());
             default -> throw new IllegalArgumentException(part.getClass() + " has no digest encoding");
         }
+    }
+
+    /** Does not use {@link SqlType#toString}, which is for messages and may change. */
+    private static String encodeType(SqlType type) {
+        String name = StoredEnums.getName(type.kind());
+        return switch (type.kind()) {
+            case DECIMAL -> name + "(" + type.precision() + ", " + type.scale() + ")";
+            case TIMESTAMP -> name + "(" + type.precision() + ")";
+            default -> name;
+        };
     }
 
     private static List<Object> toList(@Nullable Object value) {

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.Collections;
@@ -21,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param queries by ID, including dropped queries, which have an end time
  */
 public record Catalog(
-        long version,
-        int nextId,
-        @Nullable LeaderEntry leader,
-        SortedMap<String, UserEntry> users,
-        SortedMap<String, StreamEntry> streams,
-        SortedMap<String, ReferenceEntry> references,
-        SortedMap<Integer, QueryEntry> queries,
-        SortedMap<Integer, DataflowEntry> dataflows,
-        SortedMap<Integer, PlanEntry> plans) {
+        @Stored("version") long version,
+        @Stored("nextId") int nextId,
+        @Stored("leader") @Nullable LeaderEntry leader,
+        @Stored("users") SortedMap<String, UserEntry> users,
+        @Stored("streams") SortedMap<String, StreamEntry> streams,
+        @Stored("references") SortedMap<String, ReferenceEntry> references,
+        @Stored("queries") SortedMap<Integer, QueryEntry> queries,
+        @Stored("dataflows") SortedMap<Integer, DataflowEntry> dataflows,
+        @Stored("plans") SortedMap<Integer, PlanEntry> plans) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,

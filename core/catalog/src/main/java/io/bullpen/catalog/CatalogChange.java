@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import java.util.List;
 
 /** One part of a catalog transaction. An entry, as a change, adds itself or replaces the entry with its identity. */
@@ -23,35 +24,56 @@ public sealed interface CatalogChange
                 CatalogChange.RemoveDataflow,
                 CatalogChange.TakeSnapshot {
     /** Appends to {@link StreamEntry#advances}. */
-    record AdvanceWatermarks(String table, List<SourcePoint> points) implements CatalogChange {}
+    @Stored("AdvanceWatermarks")
+    record AdvanceWatermarks(
+            @Stored("table") String table, @Stored("points") List<SourcePoint> points) implements CatalogChange {}
 
     /** Replaces {@link StreamEntry#timing}. */
-    record SetTiming(String table, StreamTiming timing) implements CatalogChange {}
+    @Stored("SetTiming")
+    record SetTiming(
+            @Stored("table") String table, @Stored("timing") StreamTiming timing) implements CatalogChange {}
 
     /** Adds to {@link StreamEntry#marks}. {@code startOffsets} are the first retained offsets, by partition. */
-    record AddMark(String table, ReplayMark mark, List<Long> startOffsets) implements CatalogChange {}
+    @Stored("AddMark")
+    record AddMark(
+            @Stored("table") String table,
+            @Stored("mark") ReplayMark mark,
+            @Stored("startOffsets") List<Long> startOffsets)
+            implements CatalogChange {}
 
     /** Changes a part of the dataflow {@code id}. */
-    record ChangeDataflow(int id, DataflowChange change) implements CatalogChange {}
+    @Stored("ChangeDataflow")
+    record ChangeDataflow(
+            @Stored("id") int id, @Stored("change") DataflowChange change) implements CatalogChange {}
 
     /** Removes the source dataflow of {@code merge}, and moves its queries to the dataflow {@code primaryId}. */
-    record CompleteMerge(int primaryId, Merge merge) implements CatalogChange {}
+    @Stored("CompleteMerge")
+    record CompleteMerge(
+            @Stored("primaryId") int primaryId,
+            @Stored("merge") Merge merge) implements CatalogChange {}
 
     /** Appends to {@link ReferenceEntry#changes}. */
-    record ChangeReference(String table, ReferenceEntry.Change change) implements CatalogChange {}
+    @Stored("ChangeReference")
+    record ChangeReference(
+            @Stored("table") String table, @Stored("change") ReferenceEntry.Change change) implements CatalogChange {}
 
     /** Removes a user who owns no query. */
-    record RemoveUser(String name) implements CatalogChange {}
+    @Stored("RemoveUser")
+    record RemoveUser(@Stored("name") String name) implements CatalogChange {}
 
     /** Removes a table that no query reads. */
-    record RemoveTable(String table) implements CatalogChange {}
+    @Stored("RemoveTable")
+    record RemoveTable(@Stored("table") String table) implements CatalogChange {}
 
     /** Removes a query that no recovery can run again. */
-    record RemoveQuery(int id) implements CatalogChange {}
+    @Stored("RemoveQuery")
+    record RemoveQuery(@Stored("id") int id) implements CatalogChange {}
 
     /** Removes a dataflow and its queries. */
-    record RemoveDataflow(int id) implements CatalogChange {}
+    @Stored("RemoveDataflow")
+    record RemoveDataflow(@Stored("id") int id) implements CatalogChange {}
 
     /** Changes nothing. Alone in a transaction, it also stores the whole catalog, which makes earlier records redundant. */
+    @Stored("TakeSnapshot")
     record TakeSnapshot() implements CatalogChange {}
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogCodec {
     private static final Json JSON =
-            new Json(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
+            Json.forStoredData(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
     private static final String SNAPSHOT_KEY = "snapshot";
     private static final long MIN_SNAPSHOT_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
     private static final long NO_OFFSET = -1;

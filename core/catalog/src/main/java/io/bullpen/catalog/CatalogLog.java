@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
@@ -43,7 +44,9 @@ public final class CatalogLog {
     private long lastFetchMillis;
 
     /** The changes that produce catalog version {@code version}. */
-    public record Transaction(long version, List<CatalogChange> changes) {}
+    public record Transaction(
+            @Stored("version") long version,
+            @Stored("changes") List<CatalogChange> changes) {}
 
     /** A corrupt catalog fails {@code scope}. {@code listener} sees increasing versions, but not every version. */
     public CatalogLog(LogService log, Namespace namespace, Scope scope, Consumer<Catalog> listener) {

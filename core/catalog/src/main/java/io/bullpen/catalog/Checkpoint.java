@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Position;
+import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 
@@ -13,15 +14,21 @@ import java.util.List;
  * @param indexFiles list the state files of the remaining tasks, in the order of those tasks
  */
 public record Checkpoint(
-        Position position,
-        List<SourcePoint> replayPoints,
-        List<List<StateFile>> taskStates,
-        List<IndexFile> indexFiles) {
+        @Stored("position") Position position,
+        @Stored("replayPoints") List<SourcePoint> replayPoints,
+        @Stored("taskStates") List<List<StateFile>> taskStates,
+        @Stored("indexFiles") List<IndexFile> indexFiles) {
     /** The records with key {@code name} within {@code offsets} of one partition of the checkpoint topic. */
-    public record StateFile(String name, int partition, OffsetRange offsets, long byteCount) {}
+    public record StateFile(
+            @Stored("name") String name,
+            @Stored("partition") int partition,
+            @Stored("offsets") OffsetRange offsets,
+            @Stored("byteCount") long byteCount) {}
 
     /** A file that lists the state files of {@code taskCount} consecutive tasks. */
-    public record IndexFile(int taskCount, StateFile file) {}
+    public record IndexFile(
+            @Stored("taskCount") int taskCount,
+            @Stored("file") StateFile file) {}
 
     /** Returns the start of a dataflow, which has no state. */
     public static Checkpoint createInitial(Position position, List<SourcePoint> replayPoints) {

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import java.util.Objects;
 
 /**
@@ -15,6 +16,7 @@ public sealed interface DataflowChange {
     }
 
     /** Records the next generation number, which stops the tasks of the current generation. */
+    @Stored("ProposeGeneration")
     record ProposeGeneration() implements DataflowChange {
         @Override
         public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
@@ -23,7 +25,10 @@ public sealed interface DataflowChange {
     }
 
     /** Starts the proposed generation. {@code slots} are relative to {@link Catalog#listAssignedSlots}. */
-    record ActivateGeneration(SlotChanges slots, Generation.Recovery recovery) implements DataflowChange {
+    @Stored("ActivateGeneration")
+    record ActivateGeneration(
+            @Stored("slots") SlotChanges slots,
+            @Stored("recovery") Generation.Recovery recovery) implements DataflowChange {
         @Override
         public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
             int number = Objects.requireNonNull(dataflow.generation()).number();
@@ -33,7 +38,8 @@ public sealed interface DataflowChange {
     }
 
     /** Sets {@link DataflowEntry#error}. */
-    record SetError(String error) implements DataflowChange {
+    @Stored("SetError")
+    record SetError(@Stored("error") String error) implements DataflowChange {
         @Override
         public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
             return dataflow.withError(error);
@@ -41,7 +47,8 @@ public sealed interface DataflowChange {
     }
 
     /** Adds to {@link DataflowEntry#merges}. */
-    record AddMerge(Merge merge) implements DataflowChange {
+    @Stored("AddMerge")
+    record AddMerge(@Stored("merge") Merge merge) implements DataflowChange {
         @Override
         public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
             return dataflow.withMerge(merge);
@@ -49,7 +56,8 @@ public sealed interface DataflowChange {
     }
 
     /** Cancels a pending merge, or removes a complete one that no recovery needs. */
-    record RemoveMerge(int sourceId) implements DataflowChange {
+    @Stored("RemoveMerge")
+    record RemoveMerge(@Stored("sourceId") int sourceId) implements DataflowChange {
         @Override
         public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
             return dataflow.withoutMerge(sourceId);

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Position;
+import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
@@ -21,16 +22,17 @@ import org.jspecify.annotations.Nullable;
  * @param generation null until the coordinator first assigns the dataflow to workers
  * @param error why the dataflow has stopped permanently, or null
  */
+@Stored("DataflowEntry")
 public record DataflowEntry(
-        int id,
-        String table,
-        long startNanos,
-        List<SourcePoint> startPoints,
-        Map<Integer, OffsetRange> sideOutputRanges,
-        boolean primary,
-        List<Merge> merges,
-        @Nullable Generation generation,
-        @Nullable String error)
+        @Stored("id") int id,
+        @Stored("table") String table,
+        @Stored("startNanos") long startNanos,
+        @Stored("startPoints") List<SourcePoint> startPoints,
+        @Stored("sideOutputRanges") Map<Integer, OffsetRange> sideOutputRanges,
+        @Stored("primary") boolean primary,
+        @Stored("merges") List<Merge> merges,
+        @Stored("generation") @Nullable Generation generation,
+        @Stored("error") @Nullable String error)
         implements CatalogChange {
 
     /** Returns the {@link StandingQuery#cohort} of the queries that start in this dataflow. */

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Position;
+import io.bullpen.data.Stored;
 import io.bullpen.environment.log.ReadPosition;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +14,21 @@ import java.util.Map;
  * @param tasks by task index; until the generation is active, those of the last active generation
  * @param recovery where {@code tasks} started
  */
-public record Generation(int number, boolean active, List<TaskSlot> tasks, Recovery recovery) {
+public record Generation(
+        @Stored("number") int number,
+        @Stored("active") boolean active,
+        @Stored("tasks") List<TaskSlot> tasks,
+        @Stored("recovery") Recovery recovery) {
     /**
      * The thread that runs a task.
      *
      * @param incarnation distinguishes the processes that have had {@code workerId}
      */
-    public record TaskSlot(String workerId, long incarnation, String address, int threadIndex) {}
+    public record TaskSlot(
+            @Stored("workerId") String workerId,
+            @Stored("incarnation") long incarnation,
+            @Stored("address") String address,
+            @Stored("threadIndex") int threadIndex) {}
 
     /**
      * What the predecessors of a generation left.
@@ -30,11 +39,11 @@ public record Generation(int number, boolean active, List<TaskSlot> tasks, Recov
      * @param readPositions by source partition, the furthest position that a reader has committed
      */
     public record Recovery(
-            int generationNumber,
-            Checkpoint checkpoint,
-            OutputPositions outputs,
-            Map<Integer, Long> sideOutputOffsets,
-            Map<Integer, ReadPosition> readPositions) {
+            @Stored("generationNumber") int generationNumber,
+            @Stored("checkpoint") Checkpoint checkpoint,
+            @Stored("outputs") OutputPositions outputs,
+            @Stored("sideOutputOffsets") Map<Integer, Long> sideOutputOffsets,
+            @Stored("readPositions") Map<Integer, ReadPosition> readPositions) {
         /** Returns a time above all committed output and state, or {@code Long.MIN_VALUE} if there is none. */
         public long computeEarliestCutNanos() {
             long stateNanos = checkpoint.taskStates().isEmpty()

@@ -3,12 +3,17 @@ package io.bullpen.catalog;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** Converts records to and from JSON. A value of a sealed type is tagged with the simple name of its class. */
+/**
+ * Converts records to and from JSON. A value of a sealed type is tagged with the name of its class. A {@link Stored}
+ * annotation replaces a Java name.
+ */
 public final class Json {
     private final ObjectMapper mapper = new ObjectMapper()
             .setVisibility(PropertyAccessor.GETTER, JsonAutoDetect.Visibility.NONE)
@@ -16,9 +21,17 @@ public final class Json {
             .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY);
 
     public Json(Class<?>... sealedTypes) {
+        StoredIntrospector.configureMapper(mapper);
         for (Class<?> type : sealedTypes) {
             mapper.addMixIn(type, Tagged.class).registerSubtypes(type.getPermittedSubclasses());
         }
+    }
+
+    /** Returns a converter that refuses input in which a field without a {@link Stored#defaultJson} is missing. */
+    public static Json forStoredData(Class<?>... sealedTypes) {
+        Json json = new Json(sealedTypes);
+        json.mapper.enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+        return json;
     }
 
     public ByteSlice encodeValue(Object value) {

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param sourceId the ID of the catch-up dataflow, which is also the cohort of its queries
  * @param checkpoint the source's checkpoint at {@code timeNanos}, or null while the merge is pending
  */
-public record Merge(int sourceId, long timeNanos, @Nullable Checkpoint checkpoint) {
+public record Merge(
+        @Stored("sourceId") int sourceId,
+        @Stored("timeNanos") long timeNanos,
+        @Stored("checkpoint") @Nullable Checkpoint checkpoint) {
     public boolean isPending() {
         return checkpoint == null;
     }

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Position;
+import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +18,9 @@ import java.util.function.BiFunction;
  * @param positions the distinct positions
  * @param indexesByQuery by query ID, an index into {@code positions} for each output, from the error output on
  */
-public record OutputPositions(List<Position> positions, Map<Integer, List<Integer>> indexesByQuery) {
+public record OutputPositions(
+        @Stored("positions") List<Position> positions,
+        @Stored("indexesByQuery") Map<Integer, List<Integer>> indexesByQuery) {
     public static final OutputPositions NONE = new OutputPositions(List.of(), Map.of());
 
     /** Collects the position that {@code findPosition} returns for each output of {@code queries}. */

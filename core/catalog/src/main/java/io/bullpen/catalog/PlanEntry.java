@@ -1,13 +1,20 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.PlanChoices;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The plan versions of a dataflow that a task may still run, oldest first. */
-public record PlanEntry(int dataflowId, List<Version> versions) implements CatalogChange {
+@Stored("PlanEntry")
+public record PlanEntry(
+        @Stored("dataflowId") int dataflowId,
+        @Stored("versions") List<Version> versions) implements CatalogChange {
     /** The choices that apply from the cut at {@code startNanos}. */
-    public record Version(int number, long startNanos, PlanChoices choices) {}
+    public record Version(
+            @Stored("number") int number,
+            @Stored("startNanos") long startNanos,
+            @Stored("choices") PlanChoices choices) {}
 
     /** Returns the entry of a dataflow for which no version has been recorded. */
     static PlanEntry createInitial(int dataflowId) {

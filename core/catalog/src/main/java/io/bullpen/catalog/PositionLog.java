@@ -2,6 +2,7 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.data.Stored;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
@@ -23,7 +24,7 @@ import java.util.zip.InflaterInputStream;
  * one key per task and one per dataflow, so a {@link PositionSnapshot} does not grow with the number of queries.
  */
 public final class PositionLog {
-    private static final Json JSON = new Json(Progress.class);
+    private static final Json JSON = Json.forStoredData(Progress.class);
 
     private PositionLog() {}
 
@@ -37,16 +38,20 @@ public final class PositionLog {
      *
      * @param readPositions how far {@code task} has read each of its source partitions
      */
+    @Stored("WriterProgress")
     public record WriterProgress(
-            int generation,
-            int task,
-            Position position,
-            Map<Integer, Long> sideOutputOffsets,
-            Map<Integer, ReadPosition> readPositions)
+            @Stored("generation") int generation,
+            @Stored("task") int task,
+            @Stored("position") Position position,
+            @Stored("sideOutputOffsets") Map<Integer, Long> sideOutputOffsets,
+            @Stored("readPositions") Map<Integer, ReadPosition> readPositions)
             implements Progress {}
 
     /** The dataflow's last complete checkpoint. */
-    public record CheckpointProgress(int generation, Checkpoint checkpoint) implements Progress {}
+    @Stored("CheckpointProgress")
+    public record CheckpointProgress(
+            @Stored("generation") int generation,
+            @Stored("checkpoint") Checkpoint checkpoint) implements Progress {}
 
     public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
         String key = dataflowId + "/" + (progress instanceof WriterProgress writer ? writer.task() : "checkpoint");

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
@@ -16,18 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param startPoints for each partition, a point no later than its first row; empty for those of its dataflow
  * @param suspension why it has ended without a successor although it was not dropped, or null
  */
+@Stored("QueryEntry")
 public record QueryEntry(
-        StandingQuery query,
-        int dataflowId,
-        long endNanos,
-        String topic,
-        String sql,
-        String owner,
-        SortedMap<String, String> options,
-        QueryLimits limits,
-        long outputStartNanos,
-        List<SourcePoint> startPoints,
-        @Nullable String suspension)
+        @Stored("query") StandingQuery query,
+        @Stored("dataflowId") int dataflowId,
+        @Stored("endNanos") long endNanos,
+        @Stored("topic") String topic,
+        @Stored("sql") String sql,
+        @Stored("owner") String owner,
+        @Stored("options") SortedMap<String, String> options,
+        @Stored("limits") QueryLimits limits,
+        @Stored("outputStartNanos") long outputStartNanos,
+        @Stored("startPoints") List<SourcePoint> startPoints,
+        @Stored("suspension") @Nullable String suspension)
         implements CatalogChange {
     public static final long NO_END = Long.MAX_VALUE;
 

@@ -1,7 +1,12 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
+
 /** Source records by what became of them. Heartbeats are not counted. */
-public record RecordCounts(long accepted, long late, long rejected) {
+public record RecordCounts(
+        @Stored("accepted") long accepted,
+        @Stored("late") long late,
+        @Stored("rejected") long rejected) {
     public static final RecordCounts ZERO = new RecordCounts(0, 0, 0);
 
     public RecordCounts plus(RecordCounts other) {

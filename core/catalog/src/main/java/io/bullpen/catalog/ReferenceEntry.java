@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
@@ -13,7 +14,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A reference table and its changes, in nondecreasing order of event time. */
-public record ReferenceEntry(ReferenceTable table, List<Change> changes) implements CatalogChange {
+@Stored("ReferenceEntry")
+public record ReferenceEntry(
+        @Stored("table") ReferenceTable table,
+        @Stored("changes") List<Change> changes) implements CatalogChange {
     /**
      * An atomic change that rows at or after {@code timeNanos} see. Values have the form of {@link Literal#text}.
      *
@@ -21,10 +25,10 @@ public record ReferenceEntry(ReferenceTable table, List<Change> changes) impleme
      * @param deletedRows rows whose primary keys are removed before {@code upsertedRows} are applied
      */
     public record Change(
-            long timeNanos,
-            boolean truncate,
-            List<List<@Nullable String>> deletedRows,
-            List<List<@Nullable String>> upsertedRows) {}
+            @Stored("timeNanos") long timeNanos,
+            @Stored("truncate") boolean truncate,
+            @Stored("deletedRows") List<List<@Nullable String>> deletedRows,
+            @Stored("upsertedRows") List<List<@Nullable String>> upsertedRows) {}
 
     /** Computes the version that a row with event time {@code timeNanos} joins. */
     public ReferenceRows computeRows(long timeNanos) {

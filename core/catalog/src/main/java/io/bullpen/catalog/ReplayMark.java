@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,7 +10,10 @@ import java.util.Optional;
  * @param dataflowId the dataflow that has read these offsets
  * @param points for each partition, a point no later than its first accepted row at or after {@code timeNanos}
  */
-public record ReplayMark(int dataflowId, long timeNanos, List<SourcePoint> points) {
+public record ReplayMark(
+        @Stored("dataflowId") int dataflowId,
+        @Stored("timeNanos") long timeNanos,
+        @Stored("points") List<SourcePoint> points) {
     public Optional<SourcePoint> findPoint(int partition) {
         return points.stream().filter(point -> point.partition() == partition).findFirst();
     }

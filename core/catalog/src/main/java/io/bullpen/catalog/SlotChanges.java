@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,9 @@ import java.util.stream.IntStream;
  *
  * @param slotsByTask the slots of the task indexes that are new or have moved
  */
-public record SlotChanges(int taskCount, Map<Integer, Generation.TaskSlot> slotsByTask) {
+public record SlotChanges(
+        @Stored("taskCount") int taskCount,
+        @Stored("slotsByTask") Map<Integer, Generation.TaskSlot> slotsByTask) {
     public static final SlotChanges NO_TASKS = new SlotChanges(0, Map.of());
 
     /** Returns the fewest changes to {@code previous} after which exactly the {@code usable} slots have tasks. */

@@ -1,11 +1,17 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
+
 /**
  * The statement that the watermark of {@code partition} is at least {@code watermarkNanos} before {@code offset}.
  *
  * @param counts cumulative, so the difference between two points of one dataflow counts the records between them
  */
-public record SourcePoint(int partition, long offset, long watermarkNanos, RecordCounts counts) {
+public record SourcePoint(
+        @Stored("partition") int partition,
+        @Stored("offset") long offset,
+        @Stored("watermarkNanos") long watermarkNanos,
+        @Stored("counts") RecordCounts counts) {
     /** Creates a point at which counting starts. */
     public SourcePoint(int partition, long offset, long watermarkNanos) {
         this(partition, offset, watermarkNanos, RecordCounts.ZERO);

@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * | CRC-32C of the rest: int32 | format version: byte | 1 in the last record, else 0: byte | payload |
  * </pre>
+ *
+ * <p>A release writes the latest version of each format and reads all earlier ones. See docs/upgrading.md.
  */
 public enum StoredFormat {
-    CATALOG(1),
-    POSITION(1),
-    CHECKPOINT(1);
+    CATALOG(2),
+    POSITION(2),
+    CHECKPOINT(2);
 
+    private static final int FIRST_VERSION = 1;
     private static final int MAX_PAYLOAD_BYTES = 256 << 10;
     private static final int HEADER_BYTES = Integer.BYTES + 2;
 
@@ -63,11 +66,11 @@ public enum StoredFormat {
             throw refuseRecord(offset, "is corrupt: its checksum does not match");
         }
         int storedVersion = bytes.array()[bytes.offset() + Integer.BYTES];
-        if (storedVersion != version) {
+        if (storedVersion < FIRST_VERSION || storedVersion > version) {
             throw refuseRecord(
                     offset,
-                    "has format version %d, but this release reads version %d; upgrade Bullpen"
-                            .formatted(storedVersion, version));
+                    "has format version %d, but this release reads versions %d to %d; upgrade Bullpen"
+                            .formatted(storedVersion, FIRST_VERSION, version));
         }
         value.writeBytes(bytes.array(), bytes.offset() + HEADER_BYTES, bytes.length() - HEADER_BYTES);
         return bytes.array()[bytes.offset() + HEADER_BYTES - 1] == 1;

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
@@ -17,14 +18,15 @@ import java.util.stream.Stream;
  * @param committedSideOutputs by partition, the offsets whose side outputs were committed by removed dataflows
  * @param marks where reading can begin with a known watermark
  */
+@Stored("StreamEntry")
 public record StreamEntry(
-        StreamTable table,
-        StreamTiming timing,
-        String topicId,
-        int partitionCount,
-        List<SourcePoint> advances,
-        Map<Integer, List<OffsetRange>> committedSideOutputs,
-        List<ReplayMark> marks)
+        @Stored("table") StreamTable table,
+        @Stored("timing") StreamTiming timing,
+        @Stored("topicId") String topicId,
+        @Stored("partitionCount") int partitionCount,
+        @Stored("advances") List<SourcePoint> advances,
+        @Stored("committedSideOutputs") Map<Integer, List<OffsetRange>> committedSideOutputs,
+        @Stored("marks") List<ReplayMark> marks)
         implements CatalogChange {
 
     /** Creates an entry with the default timing and without marks. */

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointIntervalNanos the value of {@code 'checkpoint-interval'}, or null for the default
  */
 public record StreamTiming(
-        Map<String, String> written,
-        @Nullable Long idleTimeoutNanos,
-        @Nullable Long checkpointIntervalNanos) {
+        @Stored("written") Map<String, String> written,
+        @Stored("idleTimeoutNanos") @Nullable Long idleTimeoutNanos,
+        @Stored("checkpointIntervalNanos") @Nullable Long checkpointIntervalNanos) {
     public static final StreamTiming DEFAULT = new StreamTiming(Map.of(), null, null);
 }

@@ -1,11 +1,18 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Stored;
+
 /**
  * A user of SQL and HTTP.
  *
  * @param verifier the salted SCRAM keys of the password
  */
-public record UserEntry(String name, String verifier, boolean administrator) implements CatalogChange {
+@Stored("UserEntry")
+public record UserEntry(
+        @Stored("name") String name,
+        @Stored("verifier") String verifier,
+        @Stored("administrator") boolean administrator)
+        implements CatalogChange {
     @Override
     public String toString() {
         return "UserEntry[name=" + name + "]";

@@ -6,7 +6,9 @@ package io.bullpen.data;
  * @param sequence the source partition in the high 16 bits and the offset in the low 48 bits, or
  *     {@code Long.MIN_VALUE} for the point before all rows of {@code timeNanos}
  */
-public record Position(long timeNanos, long sequence) implements Comparable<Position> {
+public record Position(
+        @Stored("timeNanos") long timeNanos,
+        @Stored("sequence") long sequence) implements Comparable<Position> {
     public static final Position BEGINNING = atTime(Long.MIN_VALUE);
     private static final int OFFSET_BITS = 48;
 

@@ -6,7 +6,10 @@ package io.bullpen.data;
  * @param precision digits of a DECIMAL, or fractional-second digits of a TIMESTAMP; otherwise 0
  * @param scale fractional digits of a DECIMAL; otherwise 0
  */
-public record SqlType(TypeKind kind, int precision, int scale) {
+public record SqlType(
+        @Stored("kind") TypeKind kind,
+        @Stored("precision") int precision,
+        @Stored("scale") int scale) {
     public static final int MAX_DECIMAL_PRECISION = 38;
     public static final SqlType BOOLEAN = new SqlType(TypeKind.BOOLEAN, 0, 0);
     public static final SqlType INT = new SqlType(TypeKind.INT, 0, 0);

@@ -1,6 +1,7 @@
 package io.bullpen.plan.expression;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.data.Stored;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param argument null for {@code COUNT(*)}
  */
 public record AggregateCall(
-        String name, AggregateFunction function, @Nullable Expression argument, SqlType type) {
+        @Stored("name") String name,
+        @Stored("function") AggregateFunction function,
+        @Stored("argument") @Nullable Expression argument,
+        @Stored("type") SqlType type) {
     public ColumnReference toReference() {
         return new ColumnReference(name, type);
     }

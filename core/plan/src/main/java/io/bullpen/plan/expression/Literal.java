@@ -1,6 +1,7 @@
 package io.bullpen.plan.expression;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.data.Stored;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text {@code toString()} of the boxed value, or null for NULL
  */
-public record Literal(@Nullable String text, SqlType type) implements Expression {
+@Stored("Literal")
+public record Literal(
+        @Stored("text") @Nullable String text,
+        @Stored("type") SqlType type) implements Expression {
     public static Literal of(@Nullable Object value, SqlType type) {
         return new Literal(value == null ? null : value.toString(), type);
     }

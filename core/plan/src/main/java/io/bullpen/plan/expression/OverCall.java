@@ -1,8 +1,13 @@
 package io.bullpen.plan.expression;
 
+import io.bullpen.data.Stored;
+
 /**
  * An aggregate over a frame that ends at the current row.
  *
  * @param alpha the smoothing factor of EMA; otherwise 0
  */
-public record OverCall(AggregateCall aggregate, Frame frame, double alpha) {}
+public record OverCall(
+        @Stored("aggregate") AggregateCall aggregate,
+        @Stored("frame") Frame frame,
+        @Stored("alpha") double alpha) {}

@@ -1,4 +1,9 @@
 package io.bullpen.plan.expression;
 
+import io.bullpen.data.Stored;
+
 /** One term of an ordering. */
-public record SortKey(Expression expression, boolean descending, boolean nullsFirst) {}
+public record SortKey(
+        @Stored("expression") Expression expression,
+        @Stored("descending") boolean descending,
+        @Stored("nullsFirst") boolean nullsFirst) {}

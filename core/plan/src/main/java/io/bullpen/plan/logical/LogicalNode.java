@@ -1,5 +1,6 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -23,39 +24,63 @@ import java.util.List;
  */
 public sealed interface LogicalNode {
     /** Produces the accepted rows of {@code table}, under the table's column names. */
-    record Scan(StreamTable table) implements LogicalNode {}
+    @Stored("Scan")
+    record Scan(@Stored("table") StreamTable table) implements LogicalNode {}
 
     /** Keeps the rows for which {@code predicate} is TRUE. */
-    record Filter(LogicalNode input, Expression predicate) implements LogicalNode {}
+    @Stored("Filter")
+    record Filter(
+            @Stored("input") LogicalNode input,
+            @Stored("predicate") Expression predicate) implements LogicalNode {}
 
     /** Produces exactly {@code columns}. */
-    record Project(LogicalNode input, List<NamedExpression> columns) implements LogicalNode {}
+    @Stored("Project")
+    record Project(
+            @Stored("input") LogicalNode input,
+            @Stored("columns") List<NamedExpression> columns) implements LogicalNode {}
 
     /**
      * Appends the columns of the reference row whose primary key equals {@code keys}, as {@code columnNames}. The keys
      * have the types of the primary key. Without a match, it appends NULLs if {@code outer}, and else drops the row.
      */
+    @Stored("LookupJoin")
     record LookupJoin(
-            LogicalNode input, ReferenceTable table, List<Expression> keys, List<String> columnNames, boolean outer)
+            @Stored("input") LogicalNode input,
+            @Stored("table") ReferenceTable table,
+            @Stored("keys") List<Expression> keys,
+            @Stored("columnNames") List<String> columnNames,
+            @Stored("outer") boolean outer)
             implements LogicalNode {}
 
     /** Appends one column per call. */
-    record Over(LogicalNode input, List<Expression> keys, List<OverCall> calls) implements LogicalNode {}
+    @Stored("Over")
+    record Over(
+            @Stored("input") LogicalNode input,
+            @Stored("keys") List<Expression> keys,
+            @Stored("calls") List<OverCall> calls)
+            implements LogicalNode {}
 
     /** Produces the keys, the window bounds and the calls, once for each window and key that has a row. */
+    @Stored("WindowAggregate")
     record WindowAggregate(
-            LogicalNode input,
-            Window window,
-            List<NamedExpression> keys,
-            ColumnReference windowStart,
-            ColumnReference windowEnd,
-            List<AggregateCall> calls)
+            @Stored("input") LogicalNode input,
+            @Stored("window") Window window,
+            @Stored("keys") List<NamedExpression> keys,
+            @Stored("windowStart") ColumnReference windowStart,
+            @Stored("windowEnd") ColumnReference windowEnd,
+            @Stored("calls") List<AggregateCall> calls)
             implements LogicalNode {}
 
     /**
      * Keeps the first {@code limit} window results of each window and {@code keys}, and appends their 1-based BIGINT
      * {@code rank}. Ties follow event order. Rows of one key leave in rank order.
      */
-    record WindowTopN(LogicalNode input, List<Expression> keys, List<SortKey> order, int limit, ColumnReference rank)
+    @Stored("WindowTopN")
+    record WindowTopN(
+            @Stored("input") LogicalNode input,
+            @Stored("keys") List<Expression> keys,
+            @Stored("order") List<SortKey> order,
+            @Stored("limit") int limit,
+            @Stored("rank") ColumnReference rank)
             implements LogicalNode {}
 }

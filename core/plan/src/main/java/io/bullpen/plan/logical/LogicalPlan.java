@@ -1,6 +1,7 @@
 package io.bullpen.plan.logical;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.Stored;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,9 @@ import java.util.List;
  *
  * @param columns the names, types and nullability of the columns of {@code root}
  */
-public record LogicalPlan(LogicalNode.Project root, List<Column> columns) {
+public record LogicalPlan(
+        @Stored("root") LogicalNode.Project root,
+        @Stored("columns") List<Column> columns) {
     /** Returns the nodes from the scan to the root. */
     public List<LogicalNode> listNodes() {
         List<LogicalNode> nodes = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.bullpen.plan.physical;
 
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Stored;
 import java.util.List;
 
 /**
@@ -10,6 +11,8 @@ import java.util.List;
  *     partitioning already groups them.
  * @param maxParallelism the number of key groups in use, which is a power of two
  */
-public record Placement(List<Integer> keyIndexes, int maxParallelism) {
+public record Placement(
+        @Stored("keyIndexes") List<Integer> keyIndexes,
+        @Stored("maxParallelism") int maxParallelism) {
     public static final Placement DEFAULT = new Placement(List.of(), KeyGroups.COUNT);
 }

@@ -1,5 +1,6 @@
 package io.bullpen.plan.physical;
 
+import io.bullpen.data.Stored;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -9,7 +10,9 @@ import java.util.SortedMap;
  *
  * @param strategies by query ID, KEY or TWO_PHASE in place of the other of the two, which has the same state
  */
-public record PlanChoices(List<KeySplit> keySplits, SortedMap<Integer, Strategy> strategies) {
+public record PlanChoices(
+        @Stored("keySplits") List<KeySplit> keySplits,
+        @Stored("strategies") SortedMap<Integer, Strategy> strategies) {
     public static final PlanChoices NONE = new PlanChoices(List.of(), Collections.emptySortedMap());
 
     public PlanChoices withKeySplits(List<KeySplit> newKeySplits) {

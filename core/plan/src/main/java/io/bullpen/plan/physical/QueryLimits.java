@@ -1,5 +1,6 @@
 package io.bullpen.plan.physical;
 
+import io.bullpen.data.Stored;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxOutputRate result rows per second of event time
  */
 public record QueryLimits(
-        @Nullable Long maxStateBytes, @Nullable Long maxOutputRate) {
+        @Stored("maxStateBytes") @Nullable Long maxStateBytes,
+        @Stored("maxOutputRate") @Nullable Long maxOutputRate) {
     public static final QueryLimits DEFAULT = new QueryLimits(null, null);
 
     /** Returns these limits, replaced by those that {@code overrides} sets. */

@@ -1,6 +1,7 @@
 package io.bullpen.plan.physical;
 
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Stored;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
 
@@ -14,15 +15,15 @@ import io.bullpen.plan.table.DataFormat;
  *     two dataflows can be combined without a conflict.
  */
 public record StandingQuery(
-        int id,
-        String name,
-        LogicalPlan plan,
-        long startNanos,
-        Strategy strategy,
-        Placement placement,
-        DataFormat format,
-        int partitionCount,
-        int cohort) {
+        @Stored("id") int id,
+        @Stored("name") String name,
+        @Stored("plan") LogicalPlan plan,
+        @Stored("startNanos") long startNanos,
+        @Stored("strategy") Strategy strategy,
+        @Stored("placement") Placement placement,
+        @Stored("format") DataFormat format,
+        @Stored("partitionCount") int partitionCount,
+        @Stored("cohort") int cohort) {
     public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;

@@ -1,6 +1,7 @@
 package io.bullpen.plan.table;
 
 import io.bullpen.data.ByteReader;
+import io.bullpen.data.Stored;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -13,10 +14,15 @@ import java.util.zip.CRC32;
  *
  * @param partitionCount the topic's partition count when the table was created
  */
-public record SourcePartitioning(int columnIndex, Partitioner partitioner, int partitionCount) {
+public record SourcePartitioning(
+        @Stored("columnIndex") int columnIndex,
+        @Stored("partitioner") Partitioner partitioner,
+        @Stored("partitionCount") int partitionCount) {
     /** The producer's hash function. */
     public enum Partitioner {
+        @Stored("MURMUR2")
         MURMUR2,
+        @Stored("CRC32")
         CRC32
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.plan.table;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.Stored;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,16 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param options the {@code WITH} clause as written, including options that do not affect results
  */
 public record StreamTable(
-        String name,
-        List<Column> columns,
-        int timeColumnIndex,
-        long latenessNanos,
-        String topic,
-        DataFormat format,
-        @Nullable Long maxFutureSkewNanos,
-        @Nullable Long timestampUnitNanos,
-        @Nullable SourcePartitioning partitioning,
-        SortedMap<String, String> options)
+        @Stored("name") String name,
+        @Stored("columns") List<Column> columns,
+        @Stored("timeColumnIndex") int timeColumnIndex,
+        @Stored("latenessNanos") long latenessNanos,
+        @Stored("topic") String topic,
+        @Stored("format") DataFormat format,
+        @Stored("maxFutureSkewNanos") @Nullable Long maxFutureSkewNanos,
+        @Stored("timestampUnitNanos") @Nullable Long timestampUnitNanos,
+        @Stored("partitioning") @Nullable SourcePartitioning partitioning,
+        @Stored("options") SortedMap<String, String> options)
         implements Table {
     public static final String PROPERTY_PREFIX = "properties.";
 
