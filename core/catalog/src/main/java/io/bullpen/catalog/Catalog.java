@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,6 +223,24 @@ public record Catalog(
     public List<QueryEntry> listQueries(int dataflowId) {
         return queries.values().stream()
                 .filter(query -> query.dataflowId() == dataflowId)
+                .toList();
+    }
+
+    /** Returns the dataflows that run no {@code retained} query and commit no side outputs for one, oldest first. */
+    public List<DataflowEntry> listUnusedDataflows(Predicate<QueryEntry> retained) {
+        Set<Integer> usedIds = queries.values().stream()
+                .filter(retained)
+                .map(QueryEntry::dataflowId)
+                .collect(Collectors.toSet());
+        Set<String> replayedTables = dataflows.values().stream()
+                .filter(dataflow -> !dataflow.primary() && usedIds.contains(dataflow.id()))
+                .map(DataflowEntry::table)
+                .collect(Collectors.toSet());
+        return dataflows.values().stream()
+                .filter(dataflow -> !usedIds.contains(dataflow.id()))
+                .filter(dataflow -> !replayedTables.contains(dataflow.table())
+                        || dataflow.sideOutputRanges().isEmpty()
+                        || dataflow.error() != null)
                 .toList();
     }
 }

@@ -9,6 +9,7 @@ import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** A coordinator with an empty catalog, whose role and status the test sets. */
 final class FixedCluster implements ClusterControl {
@@ -49,7 +50,7 @@ final class FixedCluster implements ClusterControl {
     public void deferNewDataflows(CompletableFuture<?> creation) {}
 
     @Override
-    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {
         throw new UnsupportedOperationException();
     }
 }

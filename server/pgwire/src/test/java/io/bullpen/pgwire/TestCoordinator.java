@@ -40,6 +40,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,7 +170,7 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     public void deferNewDataflows(CompletableFuture<?> creation) {}
 
     @Override
-    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {
         throw new UnsupportedOperationException();
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** A coordinator without workers, whose earliest cut and status the test sets. */
 final class FakeClusterControl implements ClusterControl {
@@ -61,7 +62,7 @@ final class FakeClusterControl implements ClusterControl {
     public void deferNewDataflows(CompletableFuture<?> creation) {}
 
     @Override
-    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {
         return CompletableFuture.completedFuture(applyChanges(List.of(new CatalogChange.RemoveDataflow(dataflowId))));
     }
 

@@ -49,8 +49,11 @@ public interface ClusterControl {
     /** Keeps new dataflows from starting until {@code creation} completes, so that its queries can still join them. */
     void deferNewDataflows(CompletableFuture<?> creation);
 
-    /** Stops a dataflow, fences its writers, then removes it with its queries and checkpoints. */
-    CompletableFuture<Catalog> removeDataflow(int dataflowId);
+    /**
+     * Stops a dataflow, fences its writers, then removes it with its queries and checkpoints. Each writer ends at its
+     * last commit. Does nothing unless the latest catalog satisfies {@code condition}.
+     */
+    CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition);
 
     /** What must not advance while an update is computed and recorded. */
     sealed interface Hold {

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -106,8 +107,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Catalog> removeDataflow(int dataflowId) {
-        return callLeader(current -> current.removeDataflow(dataflowId));
+    public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {
+        return callLeader(current -> current.removeDataflow(dataflowId, condition));
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,8 +100,12 @@ final class Leader {
         generations.deferNewDataflows(creation);
     }
 
-    CompletableFuture<Catalog> removeDataflow(int dataflowId) {
-        return enqueueOperation(new ClusterControl.Hold.Nothing(), _ -> generations.removeDataflow(dataflowId));
+    CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {
+        return enqueueOperation(
+                new ClusterControl.Hold.Nothing(),
+                _ -> condition.test(writer.getCatalog())
+                        ? generations.removeDataflow(dataflowId)
+                        : CompletableFuture.completedFuture(writer.getCatalog()));
     }
 
     private CompletableFuture<Catalog> enqueueOperation(

@@ -2,6 +2,7 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.Scope;
 import java.util.HashMap;
@@ -13,8 +14,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Removes a dropped query from the catalog once a checkpoint has passed its end, so that no replay runs it again. A
- * replaced query stays while its successor does, because their topic still holds its rows.
+ * Removes a dropped query from the catalog once a checkpoint has passed its end, so that its output is complete and no
+ * replay runs it again. A replaced query stays while its successor does, because their topic still holds its rows. A
+ * dataflow is removed with its last query.
  */
 final class QueryCollector {
     private static final int POLL_MILLIS = 500;
@@ -28,28 +30,49 @@ final class QueryCollector {
     }
 
     void start() {
-        term.repeatWithDelay(
-                POLL_MILLIS,
-                () -> listRemovals(control.getCatalog()).isEmpty()
-                        ? CompletableFuture.completedFuture(null)
-                        : control.recordChanges(this::listRemovals));
+        term.repeatWithDelay(POLL_MILLIS, this::removeFinished);
+    }
+
+    private CompletableFuture<?> removeFinished() {
+        List<DataflowEntry> unused = listUnusedDataflows(control.getCatalog());
+        if (!unused.isEmpty()) {
+            // The newest goes first, so that no dataflow remains that relies on the side outputs of a removed one.
+            DataflowEntry newest = unused.getLast();
+            return control.removeDataflow(
+                    newest.id(), latest -> listUnusedDataflows(latest).contains(newest));
+        }
+        return listRemovals(control.getCatalog()).isEmpty()
+                ? CompletableFuture.allOf()
+                : control.recordChanges(this::listRemovals);
+    }
+
+    private List<DataflowEntry> listUnusedDataflows(Catalog catalog) {
+        return catalog.listUnusedDataflows(selectNeeded(catalog));
     }
 
     private List<CatalogChange> listRemovals(Catalog catalog) {
-        Map<Integer, Long> checkpointTimes = new HashMap<>();
-        catalog.dataflows()
-                .forEach((id, dataflow) -> checkpointTimes.put(
-                        id, control.getStatus().findCheckpoint(dataflow).timeNanos()));
-        Predicate<QueryEntry> finished = entry -> !entry.isCurrent()
-                && entry.endNanos() <= checkpointTimes.getOrDefault(entry.dataflowId(), Long.MIN_VALUE);
-        Set<String> topicsInUse = catalog.queries().values().stream()
-                .filter(finished.negate())
-                .map(QueryEntry::topic)
-                .collect(Collectors.toSet());
         return catalog.queries().values().stream()
-                .filter(entry -> !topicsInUse.contains(entry.topic()))
+                .filter(selectNeeded(catalog).negate())
                 .<CatalogChange>map(
                         entry -> new CatalogChange.RemoveQuery(entry.query().id()))
                 .toList();
+    }
+
+    private Predicate<QueryEntry> selectNeeded(Catalog catalog) {
+        Map<Integer, Long> checkpointTimes = new HashMap<>();
+        // A failed dataflow writes nothing more.
+        catalog.dataflows()
+                .forEach((id, dataflow) -> checkpointTimes.put(
+                        id,
+                        dataflow.error() != null
+                                ? Long.MAX_VALUE
+                                : control.getStatus().findCheckpoint(dataflow).timeNanos()));
+        Predicate<QueryEntry> unfinished = entry -> entry.isCurrent()
+                || entry.endNanos() > checkpointTimes.getOrDefault(entry.dataflowId(), Long.MIN_VALUE);
+        Set<String> topicsInUse = catalog.queries().values().stream()
+                .filter(unfinished)
+                .map(QueryEntry::topic)
+                .collect(Collectors.toSet());
+        return entry -> topicsInUse.contains(entry.topic());
     }
 }

@@ -2,7 +2,6 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -11,10 +10,8 @@ import io.bullpen.session.lookup.CatalogLookup;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /**
  * Creates and removes the dataflows of a stream so that exactly one of them commits the side outputs of each offset:
@@ -60,25 +57,12 @@ final class Dataflows {
         }
     }
 
-    /** Returns the dataflows of {@code table} that run none of {@code queries} and commit no side outputs for them. */
-    static List<DataflowEntry> listUnused(Catalog catalog, String table, List<QueryEntry> queries) {
-        Set<Integer> usedIds = queries.stream().map(QueryEntry::dataflowId).collect(Collectors.toSet());
-        List<DataflowEntry> dataflows = CatalogLookup.listDataflows(catalog, table);
-        boolean historyIsRead =
-                dataflows.stream().anyMatch(dataflow -> !dataflow.primary() && usedIds.contains(dataflow.id()));
-        return dataflows.stream()
-                .filter(dataflow -> !usedIds.contains(dataflow.id()))
-                .filter(dataflow ->
-                        !historyIsRead || dataflow.sideOutputRanges().isEmpty() || dataflow.error() != null)
-                .toList();
-    }
-
     /** Removes the newest first, so that after a failure no dataflow remains that relies on a removed one. */
     static CompletableFuture<Catalog> removeDataflows(ChangeContext context, List<DataflowEntry> dataflows) {
         CompletableFuture<Catalog> removed =
                 CompletableFuture.completedFuture(context.control().getCatalog());
         for (DataflowEntry dataflow : dataflows.reversed()) {
-            removed = removed.thenCompose(_ -> context.control().removeDataflow(dataflow.id()));
+            removed = removed.thenCompose(_ -> context.control().removeDataflow(dataflow.id(), _ -> true));
         }
         return removed;
     }

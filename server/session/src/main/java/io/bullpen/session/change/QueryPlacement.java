@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamTail;
@@ -103,12 +104,11 @@ final class QueryPlacement {
     }
 
     private CompletableFuture<Catalog> startDataflow(long startNanos, List<SourcePoint> points) {
-        DataflowEntry dataflow = Dataflows.createDataflow(
-                context.catalog(),
-                firstQueryId + versions.size(),
-                stream.table().name(),
-                startNanos,
-                points);
-        return context.recordChanges(QueryVersion.listChanges(versions, context, dataflow, startNanos));
+        // The coordinator may have removed a dataflow since the statement began.
+        return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
+            DataflowEntry dataflow = Dataflows.createDataflow(
+                    latest, firstQueryId + versions.size(), stream.table().name(), startNanos, points);
+            return CompletableFuture.completedFuture(QueryVersion.listChanges(versions, context, dataflow, startNanos));
+        });
     }
 }

@@ -9,9 +9,8 @@ import io.bullpen.data.SqlState;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 
 /** {@code DROP QUERY}. The result topic remains, so that consumers can finish reading it. */
 final class QueryRemoval {
@@ -25,15 +24,10 @@ final class QueryRemoval {
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
         DataflowEntry dataflow = CatalogLookup.getDataflow(catalog, dropped);
-        Set<String> currentTopics = CatalogLookup.listCurrentQueries(catalog).stream()
-                .map(QueryEntry::topic)
-                .collect(Collectors.toSet());
-        List<QueryEntry> remaining = catalog.queries().values().stream()
-                .filter(entry ->
-                        currentTopics.contains(entry.topic()) && !entry.topic().equals(dropped.topic()))
-                .toList();
-        List<DataflowEntry> unused = Dataflows.listUnused(catalog, dataflow.table(), remaining);
-        if (unused.contains(dataflow)) {
+        // A failed dataflow reaches no cut, and purged results need none.
+        List<DataflowEntry> unused =
+                listUnused(catalog, dataflow.table(), entry -> !entry.topic().equals(dropped.topic()));
+        if (unused.contains(dataflow) && (dataflow.error() != null || statement.purge())) {
             return Dataflows.removeDataflows(context, unused).thenApply(latest -> {
                 // A merge may have moved the query out of its dataflow before that was removed.
                 if (latest.queries().containsKey(dropped.query().id())) {
@@ -43,7 +37,20 @@ final class QueryRemoval {
             });
         }
         return context.recordAtCut(dataflow.id(), (latest, cutNanos) -> endVersions(latest, dropped, cutNanos))
-                .thenCompose(_ -> Dataflows.removeDataflows(context, unused));
+                .thenCompose(latest -> Dataflows.removeDataflows(
+                        context, listUnused(latest, dataflow.table(), entry -> isNeeded(latest, entry))));
+    }
+
+    private static List<DataflowEntry> listUnused(Catalog catalog, String table, Predicate<QueryEntry> retained) {
+        return catalog.listUnusedDataflows(retained).stream()
+                .filter(dataflow -> dataflow.table().equals(table))
+                .toList();
+    }
+
+    /** A dropped query is needed until its dataflow has committed up to the cut. The coordinator removes it then. */
+    private static boolean isNeeded(Catalog catalog, QueryEntry entry) {
+        return CatalogLookup.getDataflow(catalog, entry).error() == null
+                || CatalogLookup.findQuery(catalog, entry.query().name()).isPresent();
     }
 
     /** A dropped query can write its topic for as long as it is in the catalog. */

@@ -87,7 +87,7 @@ public final class StatementClient implements AutoCloseable {
                 queries.addLast(query);
             }
         } else if (choice == 5 && !catchUpRequested) {
-            // It is never dropped, because a query that is dropped while it catches up leaves incomplete output.
+            // It is never dropped, so that the run includes its merge.
             catchUpRequested = true;
             defineQuery("CREATE", new OwnQuery(name, QUERY_TEMPLATES.getLast()), " WITH ('start' = 'earliest')");
         } else {

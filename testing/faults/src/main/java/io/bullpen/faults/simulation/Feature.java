@@ -12,6 +12,7 @@ public enum Feature {
     STRATEGY_SWITCH,
     IDLE_PARTITION,
     MERGE,
+    LAST_QUERY_DROP,
     SUSPENSION,
     WORKER_STATE_LIMIT,
     INDEXED_RECOVERY,
@@ -32,6 +33,12 @@ public enum Feature {
                 catalog.dataflows().values().stream()
                         .flatMap(dataflow -> dataflow.merges().stream())
                         .anyMatch(merge -> !merge.isPending());
+            case LAST_QUERY_DROP ->
+                catalog.queries().values().stream()
+                        .anyMatch(entry -> catalog.listQueries(entry.dataflowId()).stream()
+                                .allMatch(other -> CatalogLookup.findQuery(
+                                                catalog, other.query().name())
+                                        .isEmpty()));
             case SUSPENSION -> catalog.queries().values().stream().anyMatch(entry -> entry.suspension() != null);
             case WORKER_STATE_LIMIT ->
                 catalog.queries().values().stream()

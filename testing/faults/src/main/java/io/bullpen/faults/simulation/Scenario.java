@@ -117,6 +117,7 @@ public final class Scenario {
         scheduleRandomly(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0, client::changeTableOptions);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::compactCatalog);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::recordMarks);
+        scheduleRandomly(random.nextInt(2), client::createAndDropQuery);
         simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
 
         cluster.listNodes().forEach(cluster::restartNode);
@@ -232,7 +233,7 @@ public final class Scenario {
             simulator.runFor(waitMillis);
             VerificationReport report = OutputVerifier.verifyRecords(
                     new SimulatedStore(cluster.getLog()),
-                    readCatalog(),
+                    client.restoreDroppedQueries(readCatalog()),
                     Namespace.DEFAULT,
                     VerificationOptions.IN_MEMORY);
             if (report.differences().isEmpty()) {

@@ -8,6 +8,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.simulation.Simulator;
 import io.bullpen.sql.SqlText;
@@ -64,6 +65,10 @@ final class SimulatedClient {
     private final RandomGenerator random;
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
+
+    /** The versions of dropped queries whose topics remain, with the ends that their drops recorded. */
+    private final List<QueryEntry> droppedVersions = new ArrayList<>();
+
     private int queryCount;
     private int optionChangeCount;
     private int acknowledgementCount;
@@ -98,9 +103,7 @@ final class SimulatedClient {
         } else if (choice == 2) {
             expectAnswer(advanceWatermark(-random.nextInt(500)), () -> {});
         } else if (choice == 3 && !droppableQueries.isEmpty()) {
-            String name = droppableQueries.keySet().iterator().next();
-            droppableQueries.remove(name);
-            expectAnswer(cluster.executeStatement("DROP QUERY " + name), () -> droppedQueries.add(name));
+            dropQuery(droppableQueries.keySet().iterator().next());
         } else if (choice == 4 && !droppableQueries.isEmpty()) {
             Map.Entry<String, String> query =
                     droppableQueries.entrySet().iterator().next();
@@ -111,6 +114,7 @@ final class SimulatedClient {
         } else if (choice == 5 && !droppedQueries.isEmpty()) {
             String name = droppedQueries.iterator().next();
             droppedQueries.remove(name);
+            droppedVersions.removeIf(entry -> entry.query().name().equals(name));
             expectAnswer(cluster.executeStatement("DROP QUERY " + name + " PURGE"), () -> createQuery(name));
         } else if (choice == 6) {
             createBatch();
@@ -119,6 +123,33 @@ final class SimulatedClient {
         } else {
             createQuery("query_" + queryCount++);
         }
+    }
+
+    /** Drops a query soon after its start, when it is usually the only one of a catch-up dataflow. */
+    void createAndDropQuery() {
+        String name = "query_" + queryCount++;
+        expectAnswer(
+                cluster.executeStatement(drawCreation(name, drawQuery(), "earliest")),
+                () -> simulator.schedule(random.nextInt(1000, 2500), () -> dropQuery(name)));
+    }
+
+    /** Returns {@code catalog} with the dropped queries that it has removed, so that their output is verified too. */
+    Catalog restoreDroppedQueries(Catalog catalog) {
+        return catalog.apply(List.copyOf(droppedVersions));
+    }
+
+    private void dropQuery(String name) {
+        droppableQueries.remove(name);
+        CompletableFuture<?> drop = cluster.executeStatement("DROP QUERY " + name);
+        expectAnswer(drop, () -> {
+            droppedQueries.add(name);
+            // The history of a reference table is not kept for removed queries.
+            ((Catalog) drop.join())
+                    .queries().values().stream()
+                            .filter(entry ->
+                                    entry.query().name().equals(name) && !CatalogLookup.readsTable(entry, "names"))
+                            .forEach(droppedVersions::add);
+        });
     }
 
     private void createQuery(String name) {

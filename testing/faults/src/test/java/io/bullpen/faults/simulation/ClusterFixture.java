@@ -113,8 +113,12 @@ abstract class ClusterFixture {
 
     void assertOutputEqualsReference() {
         simulator.runFor(3000);
+        assertOutputEqualsReference(getCatalog());
+    }
+
+    void assertOutputEqualsReference(Catalog catalog) {
         assertThat(OutputVerifier.verifyRecords(
-                                new SimulatedStore(log), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
+                                new SimulatedStore(log), catalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
                         .differences())
                 .isEmpty();
     }
