@@ -8,7 +8,7 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.planner.cost.StreamStatistics;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;

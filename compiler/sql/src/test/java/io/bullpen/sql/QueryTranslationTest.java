@@ -3,6 +3,7 @@ package io.bullpen.sql;
 import static io.bullpen.sql.TestQueries.translateQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;

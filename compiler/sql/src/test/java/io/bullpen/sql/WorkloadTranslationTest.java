@@ -2,6 +2,7 @@ package io.bullpen.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.logical.LogicalPlan;

@@ -17,7 +17,7 @@ import io.bullpen.planner.Planner;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.StrategyReviser;
 import io.bullpen.planner.cost.StreamStatistics;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;

@@ -11,7 +11,7 @@ import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.status.QueryExplanation;
 import io.bullpen.session.status.StatisticsView;
 import io.bullpen.session.value.ResultTable;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.Statement;
 import io.bullpen.statistics.StreamSample;
 import java.util.ArrayList;

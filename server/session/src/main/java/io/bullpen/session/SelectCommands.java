@@ -18,7 +18,7 @@ import io.bullpen.session.rows.LocalSelect;
 import io.bullpen.session.rows.OrderedRows;
 import io.bullpen.session.rows.TableVersion;
 import io.bullpen.sql.BoundedQuery;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.session.lookup.CatalogLookup;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import java.io.IOException;

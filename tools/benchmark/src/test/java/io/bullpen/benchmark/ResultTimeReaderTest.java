@@ -7,7 +7,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.RowFormats;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -16,7 +16,7 @@ import io.bullpen.reference.execution.InputSelection;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.QueryTree;
 import io.bullpen.reference.execution.ReferenceQuery;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import java.math.BigDecimal;
 import java.util.Arrays;

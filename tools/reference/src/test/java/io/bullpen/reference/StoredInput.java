@@ -14,7 +14,7 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.MemoryRecordStore;
 import io.bullpen.reference.store.RecordStore;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;

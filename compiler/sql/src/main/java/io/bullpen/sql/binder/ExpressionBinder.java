@@ -29,19 +29,19 @@ import org.apache.calcite.sql.fun.SqlTrimFunction;
 /** Resolves the names in a scalar expression and types it. Aggregates and OVER calls go to the enclosing query. */
 final class ExpressionBinder {
     private final BindingContext context;
-    private final Scope scope;
+    private final NameScope scope;
     private final Function<SqlCall, Expression> aggregateBinder;
     private final Function<SqlCall, Expression> overBinder;
     private int depth;
 
     /** Creates a binder for a clause that allows neither aggregates nor OVER calls. */
-    ExpressionBinder(BindingContext context, Scope scope) {
+    ExpressionBinder(BindingContext context, NameScope scope) {
         this(context, scope, _ -> refuseCall("an aggregate", "HAVING"), _ -> refuseCall("an OVER call", "QUALIFY"));
     }
 
     private ExpressionBinder(
             BindingContext context,
-            Scope scope,
+            NameScope scope,
             Function<SqlCall, Expression> aggregateBinder,
             Function<SqlCall, Expression> overBinder) {
         this.context = context;

@@ -142,9 +142,9 @@ final class Grouping {
                 window.end(),
                 List.copyOf(calls.values()));
         if (input.isStored()) {
-            return new Relation(node, Scope.EMPTY, null, null);
+            return new Relation(node, NameScope.EMPTY, null, null);
         }
         Expression time = window.buildTime();
-        return new Relation(node, new Scope(List.of(new Scope.Field("", "window_time", time))), time, window);
+        return new Relation(node, new NameScope(List.of(new NameScope.Field("", "window_time", time))), time, window);
     }
 }

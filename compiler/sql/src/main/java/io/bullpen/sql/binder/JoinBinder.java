@@ -31,14 +31,14 @@ final class JoinBinder {
     private final SqlJoin join;
     private final Relation input;
     private final ReferenceTable table;
-    private final Scope tableScope;
+    private final NameScope tableScope;
     private final Set<ColumnReference> tableColumns;
     private final List<Expression> keyColumns;
     private final Map<Expression, Expression> keysByColumn = new HashMap<>();
     private final List<Expression> residuals = new ArrayList<>();
 
     /** Creates a binder whose {@code tableScope} has one new column for each column of {@code table}. */
-    JoinBinder(BindingContext context, SqlJoin join, Relation input, ReferenceTable table, Scope tableScope) {
+    JoinBinder(BindingContext context, SqlJoin join, Relation input, ReferenceTable table, NameScope tableScope) {
         this.context = context;
         this.join = join;
         this.input = input;
@@ -57,7 +57,7 @@ final class JoinBinder {
             throw context.createUnsupportedError(
                     join.getRight(), "this kind of join is not supported; use JOIN or LEFT JOIN, with ON or USING");
         }
-        Scope scope = context.locateErrors(
+        NameScope scope = context.locateErrors(
                 condition, () -> condition instanceof SqlNodeList names ? bindUsing(names) : bindOn(condition));
         if (keysByColumn.size() < keyColumns.size()) {
             String key = table.primaryKeyIndexes().stream()
@@ -83,8 +83,8 @@ final class JoinBinder {
         return outer ? joined.withScope(guardTableFields(scope, residual)) : joined.withFilter(residual);
     }
 
-    private Scope bindOn(SqlNode condition) {
-        Scope scope = input.scope().appendFields(tableScope.fields());
+    private NameScope bindOn(SqlNode condition) {
+        NameScope scope = input.scope().appendFields(tableScope.fields());
         ExpressionBinder binder = new ExpressionBinder(context, scope);
         for (SqlNode conjunct : SqlNodes.flattenCalls(condition, SqlKind.AND)) {
             if (conjunct instanceof SqlCall call && call.getKind() == SqlKind.EQUALS) {
@@ -97,21 +97,21 @@ final class JoinBinder {
     }
 
     /** Returns a scope in which the USING columns come first, and their copies in the table are hidden. */
-    private Scope bindUsing(SqlNodeList names) {
-        List<Scope.Field> common = new ArrayList<>();
-        List<Scope.Field> others =
+    private NameScope bindUsing(SqlNodeList names) {
+        List<NameScope.Field> common = new ArrayList<>();
+        List<NameScope.Field> others =
                 new ArrayList<>(input.scope().appendFields(tableScope.fields()).fields());
         for (SqlNode name : names) {
-            Scope.Field left = input.scope().resolveField((SqlIdentifier) name);
-            Scope.Field right = tableScope.resolveField((SqlIdentifier) name);
+            NameScope.Field left = input.scope().resolveField((SqlIdentifier) name);
+            NameScope.Field right = tableScope.resolveField((SqlIdentifier) name);
             if (others.remove(left)) {
                 addEquality(left.expression(), right.expression());
                 common.add(left);
                 others.set(
-                        others.indexOf(right), new Scope.Field(right.table(), right.name(), right.expression(), true));
+                        others.indexOf(right), new NameScope.Field(right.table(), right.name(), right.expression(), true));
             }
         }
-        return new Scope(common).appendFields(others);
+        return new NameScope(common).appendFields(others);
     }
 
     private void addEquality(Expression left, Expression right) {
@@ -147,10 +147,10 @@ final class JoinBinder {
     }
 
     /** A row matches at most once, so a failed residual of an outer join only makes the table's columns NULL. */
-    private Scope guardTableFields(Scope scope, Expression residual) {
-        return new Scope(scope.fields().stream()
+    private NameScope guardTableFields(NameScope scope, Expression residual) {
+        return new NameScope(scope.fields().stream()
                 .map(field -> tableColumns.contains(field.expression())
-                        ? new Scope.Field(
+                        ? new NameScope.Field(
                                 field.table(),
                                 field.name(),
                                 Conditions.buildGuard(residual, field.expression()),

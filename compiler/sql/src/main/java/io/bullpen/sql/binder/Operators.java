@@ -13,7 +13,7 @@ final class Operators {
 
     static Expression buildCall(SqlCall call, List<Expression> operands) {
         String name = SqlNodes.getFunctionName(call);
-        if (name.equalsIgnoreCase(QueryNormalizer.INTERVAL_FUNCTION)) {
+        if (name.equalsIgnoreCase(DialectRewriter.INTERVAL_FUNCTION)) {
             Expression nanos = new Arguments(name, operands).requireCount(1).getValue(0);
             return Literals.ofInterval(Literals.requireInteger(nanos, "the interval", -Long.MAX_VALUE, Long.MAX_VALUE));
         }

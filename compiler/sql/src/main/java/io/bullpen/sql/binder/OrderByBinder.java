@@ -30,7 +30,7 @@ final class OrderByBinder {
         terms = ordered.orderList;
         query = ordered.query instanceof SqlWith with ? with.body : ordered.query;
         columns = plan.root().columns();
-        binder = new ExpressionBinder(context, Scope.declareColumns(context, "", plan.columns()));
+        binder = new ExpressionBinder(context, NameScope.declareColumns(context, "", plan.columns()));
     }
 
     /** Appends those terms to the select list. Returns true if there are any, so that the query must be bound again. */

@@ -18,16 +18,16 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 
 /** Parses and binds one query or expression. */
-public final class QueryBinder {
+final class QueryBinder {
     private final QuerySyntax syntax;
     private final BindingContext context;
 
-    public QueryBinder(SqlText text) {
+    QueryBinder(SqlText text) {
         syntax = new QuerySyntax(text);
         context = new BindingContext(syntax);
     }
 
-    public LogicalPlan bindStandingQuery(Collection<? extends Table> tables) {
+    LogicalPlan bindStandingQuery(Collection<? extends Table> tables) {
         SqlNode query = syntax.parseQuery();
         Relation relation = bindRelation(query, tables);
         if (relation.eventTime() == null) {
@@ -39,7 +39,7 @@ public final class QueryBinder {
         return buildPlan(relation);
     }
 
-    public BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
+    BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
         SqlNode query = syntax.parseQuery();
         if (!(query instanceof SqlOrderBy ordered)) {
             LogicalPlan plan = buildPlan(bindRelation(query, tables));
@@ -56,8 +56,8 @@ public final class QueryBinder {
                 ordered.fetch == null ? null : bindRowCount(ordered.fetch));
     }
 
-    public Expression bindExpression(String table, List<Column> columns, SqlType type) {
-        return new ExpressionBinder(context, Scope.declareColumns(context, table, columns))
+    Expression bindExpression(String table, List<Column> columns, SqlType type) {
+        return new ExpressionBinder(context, NameScope.declareColumns(context, table, columns))
                 .bindExpression(
                         syntax.parseExpression(), value -> Coercions.requireType(value, type, "the expression"));
     }
@@ -73,7 +73,7 @@ public final class QueryBinder {
         Set<String> names = new HashSet<>();
         List<NamedExpression> expressions = new ArrayList<>();
         List<Column> columns = new ArrayList<>();
-        for (Scope.Field field : relation.scope().fields()) {
+        for (NameScope.Field field : relation.scope().fields()) {
             String name = field.name();
             for (int suffix = 0; !names.add(name); suffix++) {
                 name = field.name() + suffix;
@@ -86,7 +86,7 @@ public final class QueryBinder {
     }
 
     private long bindRowCount(SqlNode node) {
-        return new ExpressionBinder(context, Scope.EMPTY)
+        return new ExpressionBinder(context, NameScope.EMPTY)
                 .bindExpression(node, value -> Literals.requireInteger(value, "the row count", 0, Long.MAX_VALUE));
     }
 }

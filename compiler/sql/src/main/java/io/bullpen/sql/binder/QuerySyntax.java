@@ -29,7 +29,7 @@ final class QuerySyntax {
     QuerySyntax(SqlText text) {
         cursor = new TokenCursor(text.text(), text.offset());
         StringJoiner joiner = new StringJoiner("\n");
-        for (QueryNormalizer.Line line : new QueryNormalizer(cursor).normalizeTokens()) {
+        for (DialectRewriter.Line line : new DialectRewriter(cursor).normalizeTokens()) {
             joiner.add(line.text());
             line.text().lines().forEach(_ -> tokensByLine.add(line.token()));
         }

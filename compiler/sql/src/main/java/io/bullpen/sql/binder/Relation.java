@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Relation(
         LogicalNode node,
-        Scope scope,
+        NameScope scope,
         @Nullable Expression eventTime,
         @Nullable WindowColumns window) {
     boolean isStored() {
@@ -24,7 +24,7 @@ record Relation(
         return new Relation(newNode, scope, eventTime, window);
     }
 
-    Relation withScope(Scope newScope) {
+    Relation withScope(NameScope newScope) {
         return new Relation(node, newScope, eventTime, window);
     }
 

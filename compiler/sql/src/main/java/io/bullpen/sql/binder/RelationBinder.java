@@ -115,7 +115,7 @@ final class RelationBinder {
     }
 
     private Relation buildScan(StreamTable table) {
-        Scope scope = Scope.declareColumns(context, table.name(), table.columns());
+        NameScope scope = NameScope.declareColumns(context, table.name(), table.columns());
         Expression eventTime = table.timeColumnIndex() < 0
                 ? null
                 : scope.fields().get(table.timeColumnIndex()).expression();
@@ -141,30 +141,30 @@ final class RelationBinder {
                     "the right side of a join must name a reference table; write FROM stream JOIN reference_table");
         }
         boolean outer = join.getJoinType() == JoinType.LEFT;
-        Scope scope = new Scope(table.columns().stream()
-                .map(column -> new Scope.Field(
+        NameScope scope = new NameScope(table.columns().stream()
+                .map(column -> new NameScope.Field(
                         table.name(),
                         column.name(),
                         context.createColumn(column.name(), column.type(), outer || column.nullable())))
                 .toList());
-        Scope aliased = join.getRight().getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) join.getRight()) : scope;
+        NameScope aliased = join.getRight().getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) join.getRight()) : scope;
         return new JoinBinder(context, join, input, table, aliased).bindJoin();
     }
 
-    private Scope applyAlias(Scope scope, SqlCall alias) {
+    private NameScope applyAlias(NameScope scope, SqlCall alias) {
         return renameFields(scope, alias.operand(1), alias.getOperandList().subList(2, alias.operandCount()));
     }
 
-    private Scope renameFields(Scope scope, SqlIdentifier table, List<SqlNode> columnNames) {
-        List<Scope.Field> fields = scope.findFields(SqlIdentifier.STAR);
+    private NameScope renameFields(NameScope scope, SqlIdentifier table, List<SqlNode> columnNames) {
+        List<NameScope.Field> fields = scope.findFields(SqlIdentifier.STAR);
         if (!columnNames.isEmpty() && columnNames.size() != fields.size()) {
             throw context.createError(
                     table,
                     SqlState.SYNTAX_ERROR,
                     "\"%s\" lists %d column names; list all %d".formatted(table, columnNames.size(), fields.size()));
         }
-        return new Scope(IntStream.range(0, fields.size())
-                .mapToObj(index -> new Scope.Field(
+        return new NameScope(IntStream.range(0, fields.size())
+                .mapToObj(index -> new NameScope.Field(
                         table.getSimple(),
                         columnNames.isEmpty()
                                 ? fields.get(index).name()

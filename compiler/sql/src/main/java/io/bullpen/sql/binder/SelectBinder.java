@@ -77,7 +77,7 @@ final class SelectBinder {
         ExpressionBinder resultBinder = groupBinder.withOverCalls(overBinder::bindOverCall);
 
         // Binding these clauses collects the calls, so it precedes building the nodes.
-        Scope result = bindSelectList(resultBinder);
+        NameScope result = bindSelectList(resultBinder);
         Expression having = bindFilter(select.getHaving(), groupBinder);
         Expression qualify = bindFilter(select.getQualify(), resultBinder);
         Relation rows = overBinder
@@ -88,16 +88,16 @@ final class SelectBinder {
     }
 
     private Relation removeDuplicates(Relation rows) {
-        List<Scope.Field> fields = rows.scope().fields();
+        List<NameScope.Field> fields = rows.scope().fields();
         Grouping byAllColumns = new Grouping(
                 context,
                 rows,
                 select,
-                fields.stream().map(Scope.Field::expression).toList());
+                fields.stream().map(NameScope.Field::expression).toList());
         return byAllColumns
                 .buildRelation()
-                .withScope(new Scope(fields.stream()
-                        .map(field -> new Scope.Field(
+                .withScope(new NameScope(fields.stream()
+                        .map(field -> new NameScope.Field(
                                 "", field.name(), byAllColumns.rewriteExpression(select, field.expression())))
                         .toList()));
     }
@@ -118,23 +118,23 @@ final class SelectBinder {
         return grouping.bindAggregate(call);
     }
 
-    private Scope bindSelectList(ExpressionBinder binder) {
-        List<Scope.Field> fields = new ArrayList<>();
+    private NameScope bindSelectList(ExpressionBinder binder) {
+        List<NameScope.Field> fields = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
-            for (Scope.Field field : expandItem(item, fields.size(), binder)) {
-                fields.add(new Scope.Field("", field.name(), finishExpression(item, field.expression())));
+            for (NameScope.Field field : expandItem(item, fields.size(), binder)) {
+                fields.add(new NameScope.Field("", field.name(), finishExpression(item, field.expression())));
             }
             requireListLength(fields.size(), "columns");
         }
-        return new Scope(List.copyOf(fields));
+        return new NameScope(List.copyOf(fields));
     }
 
-    private List<Scope.Field> expandItem(SqlNode item, int index, ExpressionBinder binder) {
+    private List<NameScope.Field> expandItem(SqlNode item, int index, ExpressionBinder binder) {
         if (!(item instanceof SqlIdentifier star && star.isStar())) {
-            return List.of(new Scope.Field(
+            return List.of(new NameScope.Field(
                     "", deriveName(item, index), binder.bindExpression(SqlNodes.unwrapCall(item, SqlKind.AS))));
         }
-        List<Scope.Field> fields = input.scope().findFields(star);
+        List<NameScope.Field> fields = input.scope().findFields(star);
         if (fields.isEmpty()) {
             throw input.scope().createUndefinedError(star);
         }

@@ -73,7 +73,7 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
         if (lower.getKind() != SqlKind.PRECEDING) {
             throw createBoundError(context, lower);
         }
-        long preceding = new ExpressionBinder(context, Scope.EMPTY)
+        long preceding = new ExpressionBinder(context, NameScope.EMPTY)
                 .bindExpression(
                         ((SqlCall) lower).operand(0),
                         distance -> unit == Frame.Unit.ROWS

@@ -65,15 +65,15 @@ final class WindowTableBinder {
                 context.createUngroupedBound("window_start", type),
                 context.createUngroupedBound("window_end", type),
                 false);
-        List<Scope.Field> added = List.of(
-                new Scope.Field("", "window_start", columns.start()),
-                new Scope.Field("", "window_end", columns.end()),
-                new Scope.Field("", "window_time", columns.buildTime()));
+        List<NameScope.Field> added = List.of(
+                new NameScope.Field("", "window_start", columns.start()),
+                new NameScope.Field("", "window_end", columns.end()),
+                new NameScope.Field("", "window_time", columns.buildTime()));
         // The columns of a stacked window replace those of the window below it.
-        List<Scope.Field> retained = source.scope().fields().stream()
+        List<NameScope.Field> retained = source.scope().fields().stream()
                 .filter(field -> added.stream().noneMatch(other -> other.name().equals(field.name())))
                 .toList();
-        return new Relation(source.node(), new Scope(retained).appendFields(added), source.eventTime(), columns);
+        return new Relation(source.node(), new NameScope(retained).appendFields(added), source.eventTime(), columns);
     }
 
     /** Refuses a {@code relation} with a window table function that no GROUP BY has applied. */
@@ -158,7 +158,7 @@ final class WindowTableBinder {
     }
 
     private long bindLength(String parameter, long minimumNanos) {
-        return new ExpressionBinder(context, Scope.EMPTY)
+        return new ExpressionBinder(context, NameScope.EMPTY)
                 .bindExpression(
                         getArgument(parameter),
                         interval -> requireLength(interval, "the " + parameter + " of " + kind, minimumNanos));

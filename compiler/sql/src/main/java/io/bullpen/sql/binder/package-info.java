@@ -2,9 +2,9 @@
  * Binds Calcite's syntax tree to a logical plan.
  *
  * <pre>
- * tokens --QueryNormalizer--> text --Calcite--> SqlNode --SelectBinder--> Relation
+ * tokens --DialectRewriter--> text --Calcite--> SqlNode --SelectBinder--> Relation
  *
- * SelectBinder: FromBinder, WHERE, Grouping, HAVING, OverBinder, QUALIFY
+ * SelectBinder: RelationBinder, WHERE, Grouping, HAVING, OverBinder, QUALIFY
  * </pre>
  *
  * <p>A subquery adds no node. Its columns are expressions that the outer query inlines, which is sound because errors

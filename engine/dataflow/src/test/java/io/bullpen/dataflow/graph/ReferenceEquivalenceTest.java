@@ -7,7 +7,7 @@ import io.bullpen.data.Hashing;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.ReferenceExecutor;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

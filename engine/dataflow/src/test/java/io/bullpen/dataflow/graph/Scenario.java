@@ -19,7 +19,7 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.reference.execution.EventRow;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;

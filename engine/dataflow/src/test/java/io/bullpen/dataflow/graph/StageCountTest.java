@@ -11,7 +11,7 @@ import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.planner.Planner;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.planner.Planner;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import io.bullpen.pgwire.PgServer;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.SqlEngine;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;

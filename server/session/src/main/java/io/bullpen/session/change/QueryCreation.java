@@ -14,7 +14,7 @@ import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.source.StreamTail;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.runtime.Step;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;

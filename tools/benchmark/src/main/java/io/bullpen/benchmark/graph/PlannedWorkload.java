@@ -13,7 +13,7 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.planner.Planner;
 import io.bullpen.session.value.ValueText;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.StoredInput;
-import io.bullpen.sql.QueryTranslator;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -15,8 +15,8 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that the expressions of one clause can name. */
-record Scope(List<Field> fields) {
-    static final Scope EMPTY = new Scope(List.of());
+record NameScope(List<Field> fields) {
+    static final NameScope EMPTY = new NameScope(List.of());
 
     private static final int MAX_LISTED_NAMES = 30;
 
@@ -33,14 +33,14 @@ record Scope(List<Field> fields) {
     }
 
     /** Declares {@code columns} in {@code context}, under their own names. */
-    static Scope declareColumns(BindingContext context, String table, List<Column> columns) {
-        return new Scope(columns.stream()
+    static NameScope declareColumns(BindingContext context, String table, List<Column> columns) {
+        return new NameScope(columns.stream()
                 .map(column -> new Field(table, column.name(), context.declareColumn(column)))
                 .toList());
     }
 
-    Scope appendFields(List<Field> others) {
-        return new Scope(Stream.concat(fields.stream(), others.stream()).toList());
+    NameScope appendFields(List<Field> others) {
+        return new NameScope(Stream.concat(fields.stream(), others.stream()).toList());
     }
 
     /** Returns the fields that a column name, {@code *} or {@code table.*} matches. */

@@ -24,7 +24,7 @@ import java.util.Set;
  * {@code open} and {@code value}. Type names become quoted identifiers, {@code x::t} becomes a CAST, and an interval
  * becomes a call of {@link #INTERVAL_FUNCTION} on its nanoseconds.
  */
-final class QueryNormalizer {
+final class DialectRewriter {
     static final String INTERVAL_FUNCTION = "$interval";
 
     private static final int MAX_NESTING_DEPTH = 100;
@@ -60,7 +60,7 @@ final class QueryNormalizer {
     /** The count of tokens at the current nesting depth since the last comma. */
     private int runLength;
 
-    QueryNormalizer(TokenCursor cursor) {
+    DialectRewriter(TokenCursor cursor) {
         this.cursor = cursor;
     }
 

@@ -1,11 +1,12 @@
-package io.bullpen.sql;
+package io.bullpen.sql.binder;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Table;
-import io.bullpen.sql.binder.QueryBinder;
+import io.bullpen.sql.BoundedQuery;
+import io.bullpen.sql.SqlText;
 import java.util.Collection;
 import java.util.List;
 
