@@ -2,11 +2,11 @@ package io.bullpen.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +25,22 @@ class ExpressionTranslationTest {
             m / m; DECIMAL(23, 13)
             m / l; DECIMAL(30, 22)
             m % 0.5; DECIMAL(3, 2)
-            m::DECIMAL(38, 6) * 1.004208; DECIMAL(38, 6)
-            m::DECIMAL(38, 18) + m::DECIMAL(38, 18); DECIMAL(38, 17)
+            m::DECIMAL(38, 6) * 1.004208; DECIMAL(38, 12)
+            m::DECIMAL(38, 10) * m::DECIMAL(38, 10); DECIMAL(38, 18)
+            m::DECIMAL(38, 24) * m; DECIMAL(38, 24)
+            m::DECIMAL(20, 15) * m::DECIMAL(20, 15); DECIMAL(38, 27)
+            m::DECIMAL(38, 18) + m::DECIMAL(38, 18); DECIMAL(38, 18)
+            m::DECIMAL(38, 0) - m::DECIMAL(38, 30); DECIMAL(38, 30)
+            m::DECIMAL(38, 0) % m::DECIMAL(38, 30); DECIMAL(38, 30)
+            m::DECIMAL(38, 4) / l; DECIMAL(38, 6)
+            m::DECIMAL(38, 8) / m::DECIMAL(38, 8); DECIMAL(38, 8)
+            m::DECIMAL(38, 24) / m::DECIMAL(38, 24); DECIMAL(38, 18)
+            GREATEST(m, m::DECIMAL(38, 0), 0.001); DECIMAL(38, 3)
+            LAG(m::DECIMAL(38, 0), 1, 0.5) OVER (ORDER BY t); DECIMAL(38, 1)
+            AVG(m) OVER (ORDER BY t); DECIMAL(38, 6)
+            CAST(m AS DECIMAL); DECIMAL(10, 2)
+            CAST(i AS DECIMAL); DECIMAL(10, 0)
+            l::numeric; DECIMAL(19, 0)
             m * 1e0; DOUBLE
             ROUND(m, 1); DECIMAL(10, 1)
             ROUND(m, -1); DECIMAL(9, 0)
@@ -53,6 +67,9 @@ class ExpressionTranslationTest {
             COUNT(*) OVER (ORDER BY t)::INT; CAST(COUNT(*) OVER (ORDER BY t) AS INT)
             i < '1.5'; i < 1.5
             t >= '2027-01-08T01:00:00+01'; t >= DATE '2027-01-08'
+            i + TRUE::int; i + CAST(TRUE AS INT)
+            m * NULL::int; m * CAST(NULL AS INT)
+            CAST(s AS VARCHAR(3)); LEFT(s, 3)
             i != 1; i <> 1
             ('-0.000012'::numeric); -0.000012
             E'a\\\\b\\'\\x41\\101'; 'a\\b''AA'

@@ -3,11 +3,11 @@ package io.bullpen.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,7 +30,7 @@ class QueryErrorTest {
             SELECT ^symbol FROM trades t JOIN symbols s ON t.symbol = s.symbol | 42702 | t.symbol, s.symbol
             SELECT 1 + ^SQRT(s) FROM events | 42804 | CAST
             SELECT ^ROUND(d, i) FROM events | 42804 | literal
-            SELECT d::^numeric FROM events | 42601 | DECIMAL(18, 4)
+            SELECT ^d::numeric FROM events | 42804 | DECIMAL(18, 4)
             SELECT ^ABS(i, 1) FROM events | 42883 | pass 1
             SELECT ^t - t FROM events | 42804 | TIMESTAMPDIFF
             SELECT i FROM events WHERE ^i | 42804 | BOOLEAN

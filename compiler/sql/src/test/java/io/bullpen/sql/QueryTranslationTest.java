@@ -3,7 +3,6 @@ package io.bullpen.sql;
 import static io.bullpen.sql.TestQueries.translateQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
@@ -18,6 +17,7 @@ import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;

@@ -3,10 +3,10 @@ package io.bullpen.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.data.QueryException;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Table;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

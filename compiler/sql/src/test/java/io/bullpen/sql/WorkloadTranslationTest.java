@@ -2,10 +2,10 @@ package io.bullpen.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;

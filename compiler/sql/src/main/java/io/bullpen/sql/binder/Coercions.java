@@ -27,6 +27,20 @@ final class Coercions {
         return convertValue(value, type);
     }
 
+    /** Casts {@code value} to a DECIMAL that has all of its digits. */
+    static Expression castToExactDecimal(Expression value) {
+        Expression number = value.type().kind() == TypeKind.BOOLEAN
+                ? convertValue(value, SqlType.INT)
+                : adaptLiteral(value, SqlType.INT);
+        if (!TypeRules.isInteger(number.type()) && number.type().kind() != TypeKind.DECIMAL) {
+            throw new QueryException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "a cast of %s to DECIMAL needs a precision and a scale, as in DECIMAL(18, 4)"
+                            .formatted(value.type()));
+        }
+        return convertValue(number, TypeRules.promoteType(number.type(), SqlType.ofDecimal(1, 0)));
+    }
+
     /** Converts {@code value} without checking that the conversion exists. */
     static Expression convertValue(Expression value, SqlType type) {
         if (value.type().equals(type)) {
@@ -78,11 +92,15 @@ final class Coercions {
     /** Converts the operands of {@code operator} to their common type. */
     static List<Expression> unifyOperands(String operator, List<Expression> operands) {
         List<Expression> adapted = adaptLiterals(operator, operands);
-        SqlType type = adapted.stream()
+        SqlType type = deriveCommonType(adapted);
+        return adapted.stream().map(operand -> convertValue(operand, type)).toList();
+    }
+
+    static SqlType deriveCommonType(List<Expression> operands) {
+        return operands.stream()
                 .map(Expression::type)
                 .reduce(TypeRules::deriveCommonType)
                 .orElseThrow();
-        return adapted.stream().map(operand -> convertValue(operand, type)).toList();
     }
 
     /** Gives untyped literals the type of the other operands, and checks that all are compatible. */

@@ -98,14 +98,24 @@ final class Conditions {
     }
 
     static Expression buildCoalesce(List<Expression> operands) {
-        return buildSelection(ScalarFunction.COALESCE, operands);
+        List<Expression> unified = Coercions.unifyOperands("COALESCE", operands);
+        return buildSelection(
+                ScalarFunction.COALESCE, unified, unified.getFirst().type());
     }
 
-    /** Builds a {@code function} that yields one of its operands. */
-    static Expression buildSelection(ScalarFunction function, List<Expression> operands) {
-        List<Expression> unified = Coercions.unifyOperands(function.name(), operands);
-        return unified.size() == 1
-                ? unified.getFirst()
-                : new Call(function, unified, unified.getFirst().type());
+    /** Builds LEAST or GREATEST. An operand that may overflow the result type is converted only if it is selected. */
+    static Expression buildExtreme(ScalarFunction function, List<Expression> operands) {
+        List<Expression> adapted = Coercions.adaptLiterals(function.name(), operands);
+        SqlType type = Coercions.deriveCommonType(adapted);
+        List<Expression> converted = adapted.stream()
+                .map(operand -> Coercions.convertValue(
+                        operand,
+                        TypeRules.canWiden(operand.type(), type) ? type : TypeRules.promoteType(operand.type(), type)))
+                .toList();
+        return buildSelection(function, converted, type);
+    }
+
+    private static Expression buildSelection(ScalarFunction function, List<Expression> operands, SqlType type) {
+        return operands.size() == 1 ? operands.getFirst() : new Call(function, operands, type);
     }
 }

@@ -26,7 +26,7 @@ final class DerivedFunctions {
     /** The text of a TIMESTAMP(9), with the pattern letter of each digit. */
     private static final String TIMESTAMP_LAYOUT = "yyyy-MM-dd HH:mm:ss.SSSSSSSSS";
 
-    private static final Pattern FORMAT_TOKEN = Pattern.compile("([A-Za-z])\\1*+|[^A-Za-z]+");
+    private static final Pattern FORMAT_TOKEN = Pattern.compile("([A-Za-z])\\1*+|'(?:[^']|'')*+'|'|[^A-Za-z']+");
     private static final Pattern FORMAT_FIELD = Pattern.compile("yyyy|MM|dd|HH|mm|ss|S{1,9}");
     private static final Literal ZERO = Literals.ofInt(0);
     private static final Literal ONE = Literals.ofInt(1);
@@ -74,7 +74,6 @@ final class DerivedFunctions {
         int digitCount = arguments.hasValue(1) ? arguments.getIntConstant(1, -9, maxDigitCount) : 0;
         if (number.type().kind() != TypeKind.DOUBLE
                 && digitCount >= number.type().scale()) {
-            // At 38 digits, the subtraction would round away the last one.
             return number;
         }
         BigDecimal unit = BigDecimal.ONE.movePointLeft(digitCount);
@@ -148,8 +147,12 @@ final class DerivedFunctions {
             if (FORMAT_FIELD.matcher(token).matches()) {
                 Literal start = Literals.ofInt(TIMESTAMP_LAYOUT.indexOf(token) + 1);
                 parts.add(callFunction("SUBSTRING", text, start, Literals.ofInt(token.length())));
-            } else if (token.matches("[A-Za-z]+")) {
-                throw arguments.createValueError(1, token, "yyyy, MM, dd, HH, mm, ss, one to nine S, and punctuation");
+            } else if (token.matches("[A-Za-z]+|'")) {
+                throw arguments.createValueError(
+                        1, token, "yyyy, MM, dd, HH, mm, ss, one to nine S, punctuation, and text in single quotes");
+            } else if (token.startsWith("'")) {
+                String quoted = token.equals("''") ? token : token.substring(1, token.length() - 1);
+                parts.add(Literals.ofString(quoted.replace("''", "'")));
             } else {
                 parts.add(Literals.ofString(token));
             }

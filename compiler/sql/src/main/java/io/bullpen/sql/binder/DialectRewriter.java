@@ -2,8 +2,6 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
-import io.bullpen.data.TypeKind;
-import io.bullpen.plan.expression.Literal;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.Intervals;
 import io.bullpen.sql.lexer.Timestamps;
@@ -38,6 +36,7 @@ final class DialectRewriter {
             following, from, full, group, having, ilike, in, inner, intersect, is, join, lateral, left, like, limit,
             natural, not, null, offset, on, or, order, outer, over, preceding, qualify, right, select, table, then,
             true, union, unknown, using, values, when, where, window, with""");
+    private static final Set<String> LITERAL_KEYWORDS = Set.of("false", "null", "true", "unknown");
     private static final Set<String> KEYWORD_PAIRS = splitList("""
             cast (, ceil (, ceiling (, extract (, filter (, floor (, substring (, trim (, ( both,
             ( leading, ( trailing, as of, current row, fetch first, fetch next, for system_time, ignore nulls,
@@ -51,17 +50,22 @@ final class DialectRewriter {
     private record Bracket(Token predecessor, boolean isWindow, int operandStart, int runLength) {}
 
     private final TokenCursor cursor;
+    private final ImplicitAliases implicitAliases;
     private final List<Line> lines = new ArrayList<>();
     private final Deque<Bracket> brackets = new ArrayDeque<>();
 
     /** The index of the first line of the latest operand. */
     private int operandStart;
 
+    /** The count of lines at the end of the latest operand. */
+    private int operandEnd = -1;
+
     /** The count of tokens at the current nesting depth since the last comma. */
     private int runLength;
 
     DialectRewriter(TokenCursor cursor) {
         this.cursor = cursor;
+        implicitAliases = new ImplicitAliases(cursor);
     }
 
     List<Line> normalizeTokens() {
@@ -73,7 +77,14 @@ final class DialectRewriter {
             switch (token.kind()) {
                 case WORD -> normalizeWord(previous, token);
                 case QUOTED_IDENTIFIER -> appendIdentifier(previous, token);
-                case STRING -> appendOperand(SqlScript.quoteString(token.value()), token);
+                case STRING -> {
+                    if (followsOperand()) {
+                        throw cursor.createSyntaxError(
+                                token,
+                                "write CAST('text' AS type) for a typed literal, || to join strings, or AS before an alias");
+                    }
+                    appendOperand(SqlScript.quoteString(token.value()), token);
+                }
                 case SYMBOL -> normalizeSymbol(previous, token);
                 case NUMBER -> {
                     requireLimit(token, token.value().length(), MAX_NUMBER_LENGTH, "digits in a number; round it");
@@ -92,20 +103,30 @@ final class DialectRewriter {
         if (word.matches("interval") && (precedesString || precedesNegatedString || next.kind() == Token.Kind.NUMBER)) {
             appendOperand('"' + INTERVAL_FUNCTION + "\"(" + Intervals.readInterval(cursor) + ")", word);
         } else if (precedesString && (word.matches("timestamp") || word.matches("date"))) {
-            SqlType type =
-                    SqlType.ofTimestamp(Timestamps.computePrecision(Timestamps.parseTimestamp(cursor.readToken())));
+            long nanos = Timestamps.parseTimestamp(cursor.readToken());
+            if (word.matches("date") && next.value().contains(":")) {
+                throw cursor.createSyntaxError(next, "a DATE has no time of day; remove it, or write TIMESTAMP");
+            }
+            SqlType type = SqlType.ofTimestamp(Timestamps.computePrecision(nanos));
             appendOperand("CAST(%s AS \"%s\")".formatted(SqlScript.quoteString(next.value()), type), word);
         } else if (word.matches("in") && isInCall("position")) {
             // Calcite's own syntax for POSITION allows no operator in the first argument.
             lines.add(new Line(",", word));
-        } else if (isKeyword(previous, word, next)) {
+        } else if (!isKeyword(previous, word, next)) {
+            implicitAliases.validateName(followsOperand());
+            appendIdentifier(previous, word);
+        } else if (LITERAL_KEYWORDS.contains(word.value())) {
+            appendOperand(word.value(), word);
+        } else {
             normalizeSymbol(previous, word);
             if (word.matches("limit") || word.matches("offset") || previous.matches("fetch")) {
                 normalizeRowCount();
             }
-        } else {
-            appendIdentifier(previous, word);
         }
+    }
+
+    private boolean followsOperand() {
+        return operandEnd == lines.size();
     }
 
     private boolean isKeyword(Token previous, Token word, Token next) {
@@ -138,9 +159,13 @@ final class DialectRewriter {
 
     /** Appends a symbol or a keyword. */
     private void normalizeSymbol(Token previous, Token token) {
-        if (token.matches("::") && !lines.isEmpty()) {
+        if (token.matches("::")) {
+            if (!followsOperand()) {
+                throw cursor.createSyntaxError(token, "expected an expression");
+            }
             lines.add(operandStart, new Line("CAST(", lines.get(operandStart).token()));
-            lines.add(new Line("AS \"" + readPostfixType(previous) + "\")", token));
+            lines.add(new Line("AS " + readTypeName() + ")", token));
+            operandEnd = lines.size();
             return;
         }
         if (token.matches("(") || token.matches("case")) {
@@ -148,24 +173,22 @@ final class DialectRewriter {
         } else if ((token.matches(")") || token.matches("end")) && !brackets.isEmpty()) {
             Bracket bracket = brackets.pop();
             operandStart = bracket.operandStart();
+            operandEnd = lines.size() + 1;
             runLength = bracket.runLength();
         }
         boolean precedesType = token.matches("as") && isInCall("cast");
-        lines.add(new Line(precedesType ? "AS \"" + TypeParser.readType(cursor) + '"' : token.value(), token));
+        lines.add(new Line(precedesType ? "AS " + readTypeName() : token.value(), token));
     }
 
-    /** In PostgreSQL, {@code x::numeric} keeps every digit, and drivers send decimal parameters in that form. */
-    private SqlType readPostfixType(Token operand) {
-        SqlType type = TypeParser.readType(cursor);
-        Token last = cursor.peekToken(-1);
-        if (type.kind() != TypeKind.DECIMAL || last.matches(")") || operand.matches("null")) {
-            return type;
+    /** Reads the type of a cast, and returns its tokens as one quoted identifier. */
+    private String readTypeName() {
+        Token first = cursor.peekToken();
+        var _ = TypeParser.readCastTarget(cursor);
+        Deque<String> words = new ArrayDeque<>();
+        for (int distance = -1; !cursor.peekToken(distance + 1).equals(first); distance--) {
+            words.push(cursor.peekToken(distance).value());
         }
-        Literal literal = operand.isIdentifier() ? null : Literals.tryParse(operand.value(), type);
-        if (literal == null) {
-            throw cursor.createSyntaxError(last, "add a precision and a scale, as in DECIMAL(18, 4)");
-        }
-        return TypeRules.promoteType(literal.type(), type);
+        return SqlScript.quoteIdentifier(String.join(" ", words));
     }
 
     private void openBracket(Token previous, Token token) {
@@ -186,6 +209,7 @@ final class DialectRewriter {
             operandStart = lines.size();
         }
         lines.add(new Line(SqlScript.quoteIdentifier(token.value()), token));
+        operandEnd = lines.size();
     }
 
     /** Calcite takes only a number as a row count, but a bound parameter may be {@code '5'} or {@code ('5'::int4)}. */
@@ -208,6 +232,7 @@ final class DialectRewriter {
     private void appendOperand(String text, Token token) {
         operandStart = lines.size();
         lines.add(new Line(text, token));
+        operandEnd = lines.size();
     }
 
     private static void requireLimit(Token token, int count, int limit, String description) {

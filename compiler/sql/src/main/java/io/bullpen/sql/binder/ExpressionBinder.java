@@ -6,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.sql.lexer.CastTarget;
 import io.bullpen.sql.lexer.TokenCursor;
 import io.bullpen.sql.lexer.TypeParser;
 import java.math.BigDecimal;
@@ -182,9 +183,15 @@ final class ExpressionBinder {
 
     private Expression bindCast(SqlCall call) {
         SqlDataTypeSpec typeName = call.operand(1);
-        SqlType type =
-                TypeParser.readType(new TokenCursor(typeName.getTypeName().names.getFirst(), 0));
-        return Coercions.castExplicitly(bindExpression(call.operand(0)), type);
+        Expression value = bindExpression(call.operand(0));
+        return switch (TypeParser.readCastTarget(
+                new TokenCursor(typeName.getTypeName().names.getFirst(), 0))) {
+            case CastTarget.Complete(SqlType type) -> Coercions.castExplicitly(value, type);
+            case CastTarget.UnconstrainedDecimal _ -> Coercions.castToExactDecimal(value);
+            case CastTarget.BoundedVarchar(int length) ->
+                ScalarFunctions.buildCall(new Arguments(
+                        "LEFT", List.of(Coercions.castExplicitly(value, SqlType.VARCHAR), Literals.ofInt(length))));
+        };
     }
 
     private Expression bindTrim(SqlCall call) {

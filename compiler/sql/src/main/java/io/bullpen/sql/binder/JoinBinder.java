@@ -1,6 +1,7 @@
 package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -8,6 +9,7 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.table.ReferenceTable;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -108,7 +110,8 @@ final class JoinBinder {
                 addEquality(left.expression(), right.expression());
                 common.add(left);
                 others.set(
-                        others.indexOf(right), new NameScope.Field(right.table(), right.name(), right.expression(), true));
+                        others.indexOf(right),
+                        new NameScope.Field(right.table(), right.name(), right.expression(), true));
             }
         }
         return new NameScope(common).appendFields(others);
@@ -129,21 +132,38 @@ final class JoinBinder {
         return key != null && keysByColumn.putIfAbsent(column, key) == null;
     }
 
-    /** Converts {@code value} to the type of a key column, unless that could round it or fail. */
+    /**
+     * Converts {@code value} to the {@code type} of a key column. An exact number that the type cannot represent becomes
+     * NULL, which matches no key. Returns null for any other conversion that could round or fail.
+     */
     private static @Nullable Expression tryConvertKey(Expression value, SqlType type) {
         if (value instanceof Literal literal) {
             return Literals.tryConvert(literal, type);
         }
-        if (TypeRules.deriveCommonType(value.type(), type).equals(type)
-                && value.type().scale() <= type.scale()) {
+        if (TypeRules.canWiden(value.type(), type)) {
             return Coercions.convertValue(value, type);
         }
-        if (value.type().equals(SqlType.BIGINT) && type.equals(SqlType.INT)) {
-            Expression fits = Conditions.buildBetween(
-                    value, Literals.ofInt(Integer.MIN_VALUE), Literals.ofInt(Integer.MAX_VALUE));
-            return Conditions.buildGuard(fits, Coercions.convertValue(value, type));
+        if (!TypeRules.isNumeric(type) || value.type().kind() == TypeKind.DOUBLE) {
+            return null;
         }
-        return null;
+        Expression converted = Coercions.convertValue(value, type);
+        List<Expression> conditions = new ArrayList<>(List.of(buildRangeCheck(value, type)));
+        if (value.type().scale() > type.scale()) {
+            conditions.add(Conditions.buildComparison(ScalarFunction.EQUAL, converted, value));
+        }
+        return Conditions.buildGuard(Conditions.buildConnective(ScalarFunction.AND, conditions), converted);
+    }
+
+    private static Expression buildRangeCheck(Expression value, SqlType type) {
+        BigDecimal maximum = switch (type.kind()) {
+            case INT -> BigDecimal.valueOf(Integer.MAX_VALUE);
+            case BIGINT -> BigDecimal.valueOf(Long.MAX_VALUE);
+            default ->
+                BigDecimal.TEN.pow(type.precision()).subtract(BigDecimal.ONE).movePointLeft(type.scale());
+        };
+        BigDecimal minimum =
+                TypeRules.isInteger(type) ? maximum.add(BigDecimal.ONE).negate() : maximum.negate();
+        return Conditions.buildBetween(value, Literal.of(minimum, type), Literal.of(maximum, type));
     }
 
     /** A row matches at most once, so a failed residual of an outer join only makes the table's columns NULL. */

@@ -77,6 +77,9 @@ final class OverBinder {
                     syntax.call(),
                     name + " over a frame supports neither FILTER nor IGNORE NULLS; remove those rows with WHERE");
         }
+        if (!keepsNulls && syntax.nullTreatment() == SqlKind.RESPECT_NULLS) {
+            throw context.createUnsupportedError(syntax.call(), name + " skips NULLs; remove RESPECT NULLS");
+        }
         if (name.equals("ROW_NUMBER")) {
             syntax.bindArguments(binder).requireCount(0);
         }

@@ -8,8 +8,10 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -93,7 +95,13 @@ final class RelationBinder {
 
     private Relation bindWith(SqlWith with, int depth) {
         RelationBinder binder = this;
+        Set<String> names = new HashSet<>();
         for (SqlNode item : with.withList) {
+            SqlIdentifier name = ((SqlWithItem) item).name;
+            if (!names.add(name.getSimple())) {
+                throw context.createError(
+                        name, SqlState.SYNTAX_ERROR, "WITH defines \"%s\" twice; rename one of them".formatted(name));
+            }
             binder = new RelationBinder(context, tables, new CommonTable((SqlWithItem) item, binder));
         }
         return binder.bindRelation(with.body, depth);
@@ -147,7 +155,8 @@ final class RelationBinder {
                         column.name(),
                         context.createColumn(column.name(), column.type(), outer || column.nullable())))
                 .toList());
-        NameScope aliased = join.getRight().getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) join.getRight()) : scope;
+        NameScope aliased =
+                join.getRight().getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) join.getRight()) : scope;
         return new JoinBinder(context, join, input, table, aliased).bindJoin();
     }
 

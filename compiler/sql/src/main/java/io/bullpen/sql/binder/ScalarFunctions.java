@@ -26,8 +26,11 @@ final class ScalarFunctions {
     static Expression buildCall(Arguments arguments) {
         String name = arguments.function();
         return switch (name) {
-            case "COALESCE", "LEAST", "GREATEST" ->
-                Conditions.buildSelection(
+            case "COALESCE" ->
+                Conditions.buildCoalesce(
+                        arguments.requireCount(1, MAX_ARGUMENT_COUNT).values());
+            case "LEAST", "GREATEST" ->
+                Conditions.buildExtreme(
                         ScalarFunction.valueOf(name),
                         arguments.requireCount(1, MAX_ARGUMENT_COUNT).values());
             case "IFNULL" -> Conditions.buildCoalesce(arguments.requireCount(2).values());
@@ -158,6 +161,9 @@ final class ScalarFunctions {
             if (index == 2 && text.codePointCount(0, text.length()) != 1) {
                 throw arguments.createValueError(index, text, "one escape character");
             }
+            if (index == 2 && ignoresCase && Character.isLetter(text.codePointAt(0))) {
+                throw arguments.createValueError(index, text, "an escape character that is not a letter");
+            }
             operands.add(Literals.ofString(ignoresCase ? text.toLowerCase(Locale.ROOT) : text));
         }
         return new Call(ScalarFunction.LIKE, operands, SqlType.BOOLEAN);
@@ -171,6 +177,12 @@ final class ScalarFunctions {
     }
 
     private static Expression buildSubstring(Arguments arguments) {
+        // Flink SQL and MySQL count a negative start from the end, but standard SQL and PostgreSQL do not.
+        if (arguments.getInteger(1) instanceof Literal literal
+                && literal.toValue() instanceof Long start
+                && start < 0) {
+            throw arguments.createValueError(1, start.toString(), "RIGHT(text, n) for the last n characters");
+        }
         List<Expression> operands = new ArrayList<>(List.of(arguments.getString(0), arguments.getInteger(1)));
         if (arguments.hasValue(2)) {
             operands.add(arguments.getInteger(2));

@@ -5,10 +5,16 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.ScalarFunction;
 import java.util.List;
 
-/** Derives result types. The rules for DECIMAL are those of Flink SQL. */
+/**
+ * Derives result types. A DECIMAL that fits 38 digits has the type of Flink SQL. A wider one gives up integer digits,
+ * because an overflow is reported as an error, whereas a lost fractional digit is not.
+ */
 final class TypeRules {
     private static final int MAX_PRECISION = SqlType.MAX_DECIMAL_PRECISION;
-    private static final int MIN_ADJUSTED_SCALE = 6;
+    private static final int MIN_QUOTIENT_SCALE = 6;
+
+    /** A product or quotient keeps this much of its operands' scale, which leaves room for any BIGINT. */
+    private static final int RETAINED_SCALE = 18;
 
     /** Each kind converts implicitly to the later ones. */
     private static final List<TypeKind> NUMERIC_KINDS =
@@ -43,9 +49,14 @@ final class TypeRules {
         if (left.kind() != TypeKind.DECIMAL) {
             return left.precision() >= right.precision() ? left : right;
         }
-        int integerDigits = Math.max(countIntegerDigits(left), countIntegerDigits(right));
-        int scale = Math.min(Math.max(left.scale(), right.scale()), MAX_PRECISION - integerDigits);
-        return SqlType.ofDecimal(integerDigits + scale, scale);
+        int scale = Math.max(left.scale(), right.scale());
+        return fitDecimal(Math.max(countIntegerDigits(left), countIntegerDigits(right)), scale, scale);
+    }
+
+    /** Returns true if every value of {@code source} converts implicitly to the compatible {@code target}. */
+    static boolean canWiden(SqlType source, SqlType target) {
+        return deriveCommonType(source, target).equals(target)
+                && countIntegerDigits(promoteType(source, target)) <= countIntegerDigits(target);
     }
 
     /** Returns the type of an arithmetic {@code function} on operands of one numeric kind. */
@@ -57,12 +68,16 @@ final class TypeRules {
         int rightDigits = countIntegerDigits(right);
         int maxScale = Math.max(left.scale(), right.scale());
         return switch (function) {
-            case ADD, SUBTRACT -> fitDecimal(Math.max(leftDigits, rightDigits) + 1, maxScale);
-            case MULTIPLY -> fitDecimal(leftDigits + rightDigits + 1, left.scale() + right.scale());
+            case ADD, SUBTRACT -> fitDecimal(Math.max(leftDigits, rightDigits) + 1, maxScale, maxScale);
+            case MULTIPLY ->
+                fitDecimal(
+                        leftDigits + rightDigits + 1, left.scale() + right.scale(), Math.max(RETAINED_SCALE, maxScale));
             case DIVIDE ->
                 fitDecimal(
-                        leftDigits + right.scale(), Math.max(MIN_ADJUSTED_SCALE, left.scale() + right.precision() + 1));
-            case MOD -> fitDecimal(Math.min(leftDigits, rightDigits), maxScale);
+                        leftDigits + right.scale(),
+                        Math.max(MIN_QUOTIENT_SCALE, left.scale() + right.precision() + 1),
+                        Math.clamp(left.scale(), MIN_QUOTIENT_SCALE, RETAINED_SCALE));
+            case MOD -> fitDecimal(Math.min(leftDigits, rightDigits), maxScale, maxScale);
             default -> throw new IllegalArgumentException(function + " is not an arithmetic function");
         };
     }
@@ -70,7 +85,7 @@ final class TypeRules {
     static SqlType deriveRoundType(SqlType type, int digitCount) {
         return type.kind() != TypeKind.DECIMAL || digitCount >= type.scale()
                 ? type
-                : fitDecimal(countIntegerDigits(type) + 1, Math.max(digitCount, 0));
+                : fitDecimal(countIntegerDigits(type) + 1, Math.max(digitCount, 0), type.scale());
     }
 
     static SqlType deriveSumType(SqlType type) {
@@ -84,12 +99,12 @@ final class TypeRules {
     static SqlType deriveAverageType(SqlType type) {
         return type.kind() == TypeKind.DOUBLE
                 ? type
-                : SqlType.ofDecimal(MAX_PRECISION, Math.max(MIN_ADJUSTED_SCALE, type.scale()));
+                : SqlType.ofDecimal(MAX_PRECISION, Math.max(MIN_QUOTIENT_SCALE, type.scale()));
     }
 
-    /** Beyond 38 digits, gives up fractional digits first, but keeps at least six of them. */
-    private static SqlType fitDecimal(int integerDigits, int scale) {
-        int fittedScale = Math.min(scale, Math.max(MAX_PRECISION - integerDigits, MIN_ADJUSTED_SCALE));
+    /** Beyond 38 digits, gives up the fractional digits after {@code retainedScale}, and then integer digits. */
+    private static SqlType fitDecimal(int integerDigits, int scale, int retainedScale) {
+        int fittedScale = Math.min(scale, Math.max(MAX_PRECISION - integerDigits, retainedScale));
         return SqlType.ofDecimal(Math.min(integerDigits + scale, MAX_PRECISION), fittedScale);
     }
 

@@ -11,6 +11,10 @@ public final class Lexer {
     private static final List<String> SYMBOL_PAIRS = List.of("::", "<=", ">=", "<>", "!=", "||", "=>");
     private static final Pattern NUMERIC_ESCAPE = Pattern.compile("[0-7]{1,3}|x\\p{XDigit}{1,2}|u\\p{XDigit}{4}");
 
+    /** PostgreSQL reads these as bytes of UTF-8 or as long code points, or refuses them. */
+    private static final Pattern UNSUPPORTED_ESCAPE =
+            Pattern.compile("[2-7][0-7]{2}|x[89a-fA-F]\\p{XDigit}|u(?!\\p{XDigit}{4})|U");
+
     private final String text;
     private final int offset;
     private int index;
@@ -71,17 +75,25 @@ public final class Lexer {
     private Token readQuoted(int start) {
         boolean hasEscapes = start < index;
         char quote = text.charAt(index++);
+        Token.Kind kind = quote == '\'' ? Token.Kind.STRING : Token.Kind.QUOTED_IDENTIFIER;
         StringBuilder content = new StringBuilder();
         while (index < text.length()) {
             char character = text.charAt(index++);
             if (character == quote) {
                 if (peekChar(0) != quote) {
-                    Token.Kind kind = quote == '\'' ? Token.Kind.STRING : Token.Kind.QUOTED_IDENTIFIER;
                     return createToken(kind, content.toString(), start);
                 }
                 index++;
             }
-            content.append(hasEscapes && character == '\\' && index < text.length() ? readEscape() : character);
+            boolean startsEscape = hasEscapes && character == '\\' && index < text.length();
+            if (startsEscape
+                    && UNSUPPORTED_ESCAPE
+                            .matcher(text)
+                            .region(index, text.length())
+                            .lookingAt()) {
+                kind = Token.Kind.INVALID_ESCAPE;
+            }
+            content.append(startsEscape ? readEscape() : character);
         }
         return createToken(Token.Kind.UNTERMINATED, String.valueOf(quote), start);
     }

@@ -21,6 +21,8 @@ public record Token(Kind kind, String value, int start, int end) {
         SYMBOL,
         /** A quoted token or comment that is still open at the end of the text. */
         UNTERMINATED,
+        /** An {@code E'...'} string with an escape that does not denote one character. */
+        INVALID_ESCAPE,
         END
     }
 

@@ -44,6 +44,11 @@ public final class TokenCursor {
             throw token.createError(
                     SqlState.SYNTAX_ERROR, "%s is not terminated; add its closing delimiter".formatted(token.value()));
         }
+        if (token.kind() == Token.Kind.INVALID_ESCAPE) {
+            throw token.createError(
+                    SqlState.SYNTAX_ERROR,
+                    "string has an unsupported escape; write a character beyond ASCII as itself or as \\uXXXX");
+        }
         if (token.kind() == Token.Kind.QUOTED_IDENTIFIER && token.value().isEmpty()) {
             throw token.createError(SqlState.SYNTAX_ERROR, "quoted identifier is empty; write '' for an empty string");
         }

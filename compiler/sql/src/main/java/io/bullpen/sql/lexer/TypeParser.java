@@ -2,16 +2,44 @@ package io.bullpen.sql.lexer;
 
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import java.util.Set;
 
 /** Parses type names, including the synonyms of Flink SQL and PostgreSQL. */
 public final class TypeParser {
-    private static final int DEFAULT_DECIMAL_PRECISION = 10;
+    private static final Set<String> DECIMAL_NAMES = Set.of("decimal", "dec", "numeric");
+    private static final Set<String> VARCHAR_NAMES = Set.of("varchar", "string", "text");
     private static final int DEFAULT_TIMESTAMP_PRECISION = 6;
 
     private TypeParser() {}
 
+    /** Reads the type of a column. The length of a VARCHAR does not restrict its values. */
     public static SqlType readType(TokenCursor cursor) {
+        Token name = cursor.peekToken();
+        return switch (readCastTarget(cursor)) {
+            case CastTarget.Complete(SqlType type) -> type;
+            case CastTarget.BoundedVarchar _ -> SqlType.VARCHAR;
+            case CastTarget.UnconstrainedDecimal _ ->
+                throw cursor.createSyntaxError(name, "add a precision and a scale, as in DECIMAL(18, 4)");
+        };
+    }
+
+    public static CastTarget readCastTarget(TokenCursor cursor) {
         Token name = cursor.readIdentifier("a type");
+        if (DECIMAL_NAMES.contains(name.value())) {
+            return cursor.tryConsume("(")
+                    ? new CastTarget.Complete(readDecimalParameters(cursor))
+                    : new CastTarget.UnconstrainedDecimal();
+        }
+        if (VARCHAR_NAMES.contains(name.value())) {
+            int length = readParameter(cursor, "the VARCHAR length", Integer.MAX_VALUE, Integer.MAX_VALUE);
+            return length == Integer.MAX_VALUE
+                    ? new CastTarget.Complete(SqlType.VARCHAR)
+                    : new CastTarget.BoundedVarchar(length);
+        }
+        return new CastTarget.Complete(readFixedWidthType(cursor, name));
+    }
+
+    private static SqlType readFixedWidthType(TokenCursor cursor, Token name) {
         return switch (name.value()) {
             case "boolean", "bool" -> SqlType.BOOLEAN;
             case "int", "integer", "int2", "int4" -> SqlType.INT;
@@ -19,11 +47,6 @@ public final class TypeParser {
             case "double", "float", "float8" -> {
                 cursor.tryConsume("precision");
                 yield SqlType.DOUBLE;
-            }
-            case "decimal", "dec", "numeric" -> readDecimal(cursor);
-            case "varchar", "string", "text" -> {
-                readParameter(cursor, "the VARCHAR length", Integer.MAX_VALUE, 0);
-                yield SqlType.VARCHAR;
             }
             case "timestamp", "timestamp_ltz", "timestamptz" -> readTimestamp(cursor);
             case "date", "time" ->
@@ -39,10 +62,7 @@ public final class TypeParser {
         };
     }
 
-    private static SqlType readDecimal(TokenCursor cursor) {
-        if (!cursor.tryConsume("(")) {
-            return SqlType.ofDecimal(DEFAULT_DECIMAL_PRECISION, 0);
-        }
+    private static SqlType readDecimalParameters(TokenCursor cursor) {
         int precision = cursor.readInteger("the DECIMAL precision", 1, SqlType.MAX_DECIMAL_PRECISION);
         int scale = cursor.tryConsume(",") ? cursor.readInteger("the DECIMAL scale", 0, precision) : 0;
         cursor.expectTokens(")");

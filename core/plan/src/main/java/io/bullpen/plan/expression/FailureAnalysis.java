@@ -18,7 +18,8 @@ final class FailureAnalysis {
         SqlType type = call.type();
         return switch (call.function()) {
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> false;
-            case AND, OR, NOT, IS_NULL, IN, CASE, COALESCE, SIGN, LEAST, GREATEST, EXTRACT -> false;
+            case AND, OR, NOT, IS_NULL, IN, CASE, COALESCE, SIGN, EXTRACT -> false;
+            case LEAST, GREATEST -> arguments.stream().anyMatch(argument -> canFailCast(argument, type));
             case LIKE, UPPER, LOWER, CHAR_LENGTH, LTRIM, RTRIM, POSITION -> false;
             case SQRT, EXP, LN, LOG10, POWER, ROUND, CONCAT, REPLACE, DATE_TRUNC, TIMESTAMP_DIFF -> true;
             case ADD, SUBTRACT, MULTIPLY ->

@@ -74,10 +74,10 @@ public enum ScalarFunction {
     /** Takes a number and a literal INT digit count, and rounds the exact value half up. */
     @Stored("ROUND")
     ROUND,
-    /** Takes arguments of the call's type. */
+    /** Takes arguments of the call's type, or decimals of a lower scale. */
     @Stored("LEAST")
     LEAST,
-    /** Takes arguments of the call's type. */
+    /** Takes the arguments of {@link #LEAST}. */
     @Stored("GREATEST")
     GREATEST,
     @Stored("SQRT")

@@ -41,6 +41,9 @@ final class DuckDbOracle implements AutoCloseable {
             SET disabled_optimizers = 'in_clause,filter_pushdown';
             SET autoinstall_known_extensions = false;
             CREATE MACRO to_millionths(x) AS CAST(CAST(x AS DECIMAL(28, 6)) * 1000000 AS HUGEINT);
+            CREATE MACRO to_unscaled(x) AS CAST(replace(CAST(x AS VARCHAR), '.', '') AS HUGEINT);
+            CREATE MACRO to_parts(x) AS
+              {'whole': CAST(trunc(x) AS HUGEINT), 'fraction': CAST(x - trunc(x) AS DECIMAL(38, 18))};
             CREATE MACRO round_quotient(a, b) AS sign(a) * sign(b) * ((2 * abs(a) + abs(b)) // (2 * abs(b)));
             CREATE MACRO divide_half_up(a, b) AS
               CAST(round_quotient(to_millionths(a) * 1000000, to_millionths(b)) AS DECIMAL(24, 0)) * 0.000001;

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.data.Decimals;
 import io.bullpen.data.Vector;
 import java.util.function.IntPredicate;
 
@@ -23,7 +24,12 @@ final class ComparisonKernels {
                     extreme = arguments[i];
                 }
             }
-            VectorRows.copyRow(extreme, row, result, row);
+            int scale = extreme.getType().scale();
+            if (scale == result.getType().scale()) {
+                VectorRows.copyRow(extreme, row, result, row);
+            } else {
+                Decimals.rescale(extreme.getHighWord(row), extreme.getWords()[row], scale, result, row);
+            }
         };
     }
 }

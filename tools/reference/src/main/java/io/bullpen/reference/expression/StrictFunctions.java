@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -58,8 +59,8 @@ final class StrictFunctions {
             case FLOOR -> defineExact(type, number -> number.setScale(0, RoundingMode.FLOOR));
             case CEIL -> defineExact(type, number -> number.setScale(0, RoundingMode.CEILING));
             case ROUND -> values -> ExactNumbers.roundNumber(values[0], (Long) values[1], type);
-            case LEAST -> values -> Collections.min(Arrays.asList(values), BoxedValues::compareValues);
-            case GREATEST -> values -> Collections.max(Arrays.asList(values), BoxedValues::compareValues);
+            case LEAST -> defineMinimum(type, BoxedValues::compareValues);
+            case GREATEST -> defineMinimum(type, Collections.reverseOrder(BoxedValues::compareValues));
             case SQRT -> defineApproximate(StrictMath::sqrt);
             case EXP -> defineApproximate(StrictMath::exp);
             case LN -> defineApproximate(StrictMath::log);
@@ -124,6 +125,13 @@ final class StrictFunctions {
 
     private static Function<Object[], Object> defineComparison(IntPredicate acceptsOrder) {
         return values -> acceptsOrder.test(BoxedValues.compareValues(values[0], values[1]));
+    }
+
+    private static Function<Object[], Object> defineMinimum(SqlType type, Comparator<Object> order) {
+        return values -> {
+            Object minimum = Collections.min(Arrays.asList(values), order);
+            return minimum instanceof BigDecimal number ? ExactNumbers.fitToType(number, type) : minimum;
+        };
     }
 
     private static List<Object> listTrailingLiterals(Call call) {

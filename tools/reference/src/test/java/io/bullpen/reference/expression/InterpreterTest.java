@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.StoredInput;
-import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.SqlText;
+import io.bullpen.sql.binder.QueryTranslator;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,7 +35,8 @@ class InterpreterTest {
             2027-01-08T01:00+02:00; CAST(CAST(x AS TIMESTAMP(2)) AS VARCHAR);              2027-01-07 23:00:00.00
             1969-12-31 23:59:59.9;  CAST(CAST(x AS TIMESTAMP(0)) AS VARCHAR);              1969-12-31 23:59:59
             2262-01-01;             CAST(x AS TIMESTAMP);                                  INVALID_CAST
-            abc;                    SUBSTRING(x, -1, 3);                                   a
+            abc;                    SUBSTRING(x, 2 - LENGTH(x), 3);                        a
+            2027-01-08 09:30;       DATE_FORMAT(x::TIMESTAMP, 'dd''T''HH''-''mm');         08T09-30
             abc;                    SUBSTRING(x, 1, -1);                                   INVALID_ARGUMENT
             """)
     void evaluatesExpression(String input, String sql, String expected) {
