@@ -17,5 +17,24 @@ Only the last was built, and none was timed. A task without output used to commi
 once per checkpoint. The broker does the comparison: a fetch at the stored offset with the stored epoch reports divergence.
 `BrokerFailureTest` shows that on a real broker whose segment file is cut, and `StorageFaultTest` shows the failed query.
 
-One gap remains. Task A reads a record, task B commits its result, and A fails before its own next commit. If only such
-records are then truncated, the result stays committed without its input.
+## The records beyond the stored position
+
+That left one case. Task A reads a record, task B commits its result, and A fails before its own next commit. If only such
+records were then truncated, the result stayed committed without its input. Worse, a new record at one of those offsets was
+accepted at the old watermark, and its result was skipped as already committed. A task without output has this window open for a
+whole checkpoint interval.
+
+| Option | Cost | Outcome |
+| --- | --- | --- |
+| A reader commits its position before each step uses it | One commit more in the latency of every result | Rejected |
+| A count of released rows with each position | Little; but replacements can have the same count | Rejected |
+| A reader commits its position before it uses a new leader epoch | One commit per election, and one at a dataflow's start | Chosen |
+
+Only a new leader can replace records. If every epoch is stored before it is used, the records up to the stored epoch are all that
+the output can depend on, and they must raise the partition's watermark to the committed position. A replay that meets a later epoch
+below that watermark has found a truncation. One that meets it at or above that watermark has lost no record that mattered, because
+any accepted record from there on lies above the committed position. `TruncationGuard` has the rule. A fetch now ends at a change
+of the epoch, so the check is per fetch, not per record.
+
+The end of the log is no evidence, because a new leader's high watermark can briefly lag. So `ADVANCE WATERMARK` on a truncated partition
+that has received no record since can still hide such a truncation.

@@ -126,7 +126,7 @@ public final class CatalogLog {
                     fetchRecords(reader);
                 },
                 failure -> {
-                    if (isDataMissing(failure)) {
+                    if (LogException.isDataMissing(failure)) {
                         skipDeletedRecords(reader, failure);
                     } else {
                         retryFetch(reader, failure);
@@ -196,16 +196,11 @@ public final class CatalogLog {
                     var _ = codec.checkComplete(range.end());
                     return Objects.requireNonNull(result.get());
                 })
-                .exceptionallyCompose(failure -> isDataMissing(failure)
+                .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
                         ? log.listOffsets(partition.topic())
                                 .thenCompose(offsets -> offsets.getFirst().start() > range.start()
                                         ? replayRange(log, partition, offsets.getFirst(), versionVisitor)
                                         : CompletableFuture.failedFuture(failure))
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    private static boolean isDataMissing(Throwable failure) {
-        return Scope.unwrapFailure(failure) instanceof LogException cause
-                && cause.getReason() == LogException.Reason.DATA_MISSING;
     }
 }

@@ -46,6 +46,10 @@ public record Namespace(String prefix) {
         return prefix + ".checkpoints." + dataflowId;
     }
 
+    public String getArchiveTopic(int dataflowId) {
+        return prefix + ".archive." + dataflowId;
+    }
+
     public String getCatalogWriterId() {
         return prefix + ".catalog";
     }

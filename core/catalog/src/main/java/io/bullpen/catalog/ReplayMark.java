@@ -17,4 +17,9 @@ public record ReplayMark(
     public Optional<SourcePoint> findPoint(int partition) {
         return points.stream().filter(point -> point.partition() == partition).findFirst();
     }
+
+    /** Returns the offset of {@code partition}, which is 0 if the partition was added after this mark. */
+    public long getOffset(int partition) {
+        return findPoint(partition).map(SourcePoint::offset).orElse(0L);
+    }
 }

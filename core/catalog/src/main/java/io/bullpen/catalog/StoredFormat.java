@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public enum StoredFormat {
     CATALOG(2),
     POSITION(2),
-    CHECKPOINT(2);
+    CHECKPOINT(2),
+    ARCHIVE(2);
 
     private static final int FIRST_VERSION = 1;
     private static final int MAX_PAYLOAD_BYTES = 256 << 10;

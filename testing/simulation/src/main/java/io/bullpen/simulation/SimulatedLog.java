@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedLog {
     private static final int TRANSACTION_TIMEOUT_MILLIS = 15_000;
+    private static final int RETENTION_CHECK_MILLIS = 1000;
 
     private final Simulator simulator;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<String, Producer> producers = new HashMap<>();
+    private final Map<String, Long> retentionMillisByTopic = new HashMap<>();
     private final Set<String> readOnlyTopics = new HashSet<>();
     private int maxMarkerDelayMillis = 20;
     private double failureProbability;
@@ -87,6 +89,26 @@ public final class SimulatedLog {
         getPartition(partition).truncateRecords(offset);
     }
 
+    /** Starts a new leader epoch in each partition of {@code topic}, and loses no record. */
+    public void electLeaders(String topic) {
+        getPartitions(topic).forEach(SimulatedPartition::startEpoch);
+    }
+
+    /** From now on, removes the records of {@code topic} once they have been readable for {@code retentionMillis}. */
+    public void setRetention(String topic, long retentionMillis) {
+        retentionMillisByTopic.put(topic, retentionMillis);
+        for (SimulatedPartition partition : getPartitions(topic)) {
+            int offset = partition.getLastStableOffset();
+            simulator.schedule(retentionMillis, () -> partition.deleteRecords(offset));
+        }
+        simulator.schedule(RETENTION_CHECK_MILLIS, () -> setRetention(topic, retentionMillis));
+    }
+
+    /** Removes all records of {@code topic} that precede its open transactions, as retention eventually does. */
+    public void expireRecords(String topic) {
+        getPartitions(topic).forEach(partition -> partition.deleteRecords(partition.getLastStableOffset()));
+    }
+
     /** Appends a record outside a transaction, with the current time as its timestamp. */
     public void appendRecord(
             LogPartition partition,
@@ -132,7 +154,7 @@ public final class SimulatedLog {
                         topic.partitions().size(),
                         /* logAppendTime= */ true,
                         topic.compacted(),
-                        /* retentionMillis= */ -1));
+                        retentionMillisByTopic.getOrDefault(name, -1L)));
     }
 
     List<SimulatedPartition> getPartitions(String name) {

@@ -166,7 +166,9 @@ final class SimulatedLogClient implements LogService {
                         null);
             }
             int maxRecords = 1 + simulator.getRandom().nextInt(1 + request.maxBytes() / 64);
-            return log.getPartition(request.partition()).readRecords(request.offset(), maxRecords);
+            SimulatedPartition partition = log.getPartition(request.partition());
+            return partition.readRecords(
+                    request.offset(), Math.min(maxRecords, partition.countEpochOffsets(request.offset())));
         }
     }
 

@@ -65,7 +65,11 @@ final class SimulatedPartition {
     void truncateRecords(long offset) {
         // Responses that are in flight keep the old list.
         entries = new ArrayList<>(entries.subList(0, (int) offset));
-        epochStartOffsets.add(offset);
+        startEpoch();
+    }
+
+    void startEpoch() {
+        epochStartOffsets.add((long) entries.size());
     }
 
     /** Returns the epoch in which the entry before {@code offset} was appended. */
@@ -75,6 +79,14 @@ final class SimulatedPartition {
             epoch--;
         }
         return epoch;
+    }
+
+    /** Returns the number of offsets from {@code offset} to the start of the next leader epoch. */
+    int countEpochOffsets(long offset) {
+        return epochStartOffsets.stream()
+                .filter(start -> start > offset)
+                .mapToInt(start -> (int) (start - offset))
+                .reduce(Integer.MAX_VALUE, Math::min);
     }
 
     int getLastStableOffset() {

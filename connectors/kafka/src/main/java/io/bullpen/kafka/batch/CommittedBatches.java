@@ -14,7 +14,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /**
- * The batches of one partition's fetch response, without control batches and aborted transactions.
+ * The batches of one partition's fetch response, up to the first change of the leader epoch, without control
+ * batches and aborted transactions.
  *
  * @param nextOffset the offset after the last complete batch of any kind
  * @param lastLeaderEpoch the leader epoch of that batch, or -1 if there is none
@@ -34,6 +35,9 @@ public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int
             if (!(batch instanceof DefaultRecordBatch header)) {
                 throw new UnsupportedForMessageFormatException(
                         "record format %d is not supported; copy the records to a new topic".formatted(batch.magic()));
+            }
+            if (nextOffset > fetchOffset && header.partitionLeaderEpoch() != lastLeaderEpoch) {
+                break;
             }
             header.ensureValid();
             int payloadStart = batchEnd + DefaultRecordBatch.RECORD_BATCH_OVERHEAD;

@@ -1,7 +1,7 @@
 package io.bullpen.environment.log;
 
 /**
- * The committed records from the requested offset to {@code nextOffset}, exclusive.
+ * The committed records from the requested offset to {@code nextOffset}, exclusive. They have one leader epoch.
  *
  * @param nextOffset the offset to fetch next, which skips transaction markers and aborted records
  * @param endOffset the partition's high watermark, which includes open transactions

@@ -1,5 +1,6 @@
 package io.bullpen.environment.log;
 
+import io.bullpen.environment.Scope;
 import org.jspecify.annotations.Nullable;
 
 /** A failed operation on the log. */
@@ -15,6 +16,11 @@ public final class LogException extends RuntimeException {
         super(message, cause);
         this.reason = reason;
         this.topic = topic;
+    }
+
+    /** Returns true if {@code failure}, which may be that of a future, has the reason {@link Reason#DATA_MISSING}. */
+    public static boolean isDataMissing(Throwable failure) {
+        return Scope.unwrapFailure(failure) instanceof LogException cause && cause.reason == Reason.DATA_MISSING;
     }
 
     public Reason getReason() {

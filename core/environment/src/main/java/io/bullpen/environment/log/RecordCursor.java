@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over records in offset order. The bytes of a record are valid until the cursor advances. */
 public interface RecordCursor {
+    /** The header in which a producer's heartbeat declares a watermark. It is the only header that the engine reads. */
+    String HEARTBEAT_HEADER = "bullpen.watermark";
+
     /** Moves to the next record, and returns false if there is none. */
     boolean advance();
 

@@ -11,10 +11,13 @@ final class MissingData {
 
     /** Returns {@code failure} itself unless it reports that {@code records} are missing. */
     static Throwable translateFailure(String records, Throwable failure) {
-        return Scope.unwrapFailure(failure) instanceof LogException cause
-                        && cause.getReason() == LogException.Reason.DATA_MISSING
-                ? new QueryException(
-                        SqlState.DATA_CORRUPTED, records + " are no longer available: " + cause.getMessage())
+        return LogException.isDataMissing(failure)
+                ? createFailure(
+                        records, String.valueOf(Scope.unwrapFailure(failure).getMessage()))
                 : failure;
+    }
+
+    static QueryException createFailure(String records, String evidence) {
+        return new QueryException(SqlState.DATA_CORRUPTED, records + " are no longer available: " + evidence);
     }
 }

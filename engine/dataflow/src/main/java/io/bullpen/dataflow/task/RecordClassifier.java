@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes source records and applies every rule that does not depend on the partition's watermark. */
 public final class RecordClassifier {
-    public static final String HEARTBEAT_HEADER = "bullpen.watermark";
+    public static final String HEARTBEAT_HEADER = RecordCursor.HEARTBEAT_HEADER;
     public static final int MAX_VALUE_BYTES = 1 << 20;
     private static final long NANOS_PER_MILLI = 1_000_000;
 

@@ -6,6 +6,8 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
+import io.bullpen.dataflow.archive.ArchiveTopic;
+import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -31,6 +33,7 @@ final class SourceReader {
     private final List<SourcePartition> partitions = new ArrayList<>();
     private final RecordClassifier classifier;
     private final SideOutputs sideOutputs;
+    private final TruncationGuard truncationGuard;
     private final RowBuffer buffer;
     private final RowSampler sampler;
     private @Nullable LogReader reader;
@@ -48,6 +51,8 @@ final class SourceReader {
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream.table());
         sideOutputs = new SideOutputs(context, stream, sink);
+        truncationGuard =
+                new TruncationGuard(stream.table().topic(), context.generation().recovery());
         buffer = new RowBuffer(stream.table(), context.getSettings());
         context.scope().addCloseAction(buffer::close);
         sampler = new RowSampler(
@@ -97,7 +102,8 @@ final class SourceReader {
     /** Returns the lowest partition watermark, or {@code Long.MAX_VALUE} if this task reads no partition. */
     long getWatermarkNanos() {
         return partitions.stream()
-                .mapToLong(SourcePartition::getWatermarkNanos)
+                .mapToLong(partition ->
+                        truncationGuard.limitWatermark(partition.getIndex(), partition.getWatermarkNanos()))
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
@@ -150,7 +156,11 @@ final class SourceReader {
      * truncated and has grown again, and would skip the new records at the old offsets.
      */
     private void openReader() {
-        reader = context.host().getLog().openReader();
+        reader = new FallbackReader(
+                context.host().getLog(),
+                new ArchiveTopic(context.host()
+                        .getNamespace()
+                        .getArchiveTopic(context.id().dataflowId())));
         context.scope().addCloseAction(reader::close);
         Map<Integer, ReadPosition> inherited = context.generation().recovery().readPositions();
         List<PartitionFetch> requests = partitions.stream()
@@ -201,6 +211,7 @@ final class SourceReader {
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched) {
         SourcePoint start = partition.getPoint();
+        boolean newEpoch = truncationGuard.admitFetch(start, fetched);
         maxFetchedTimeNanos = Long.MIN_VALUE;
         RecordCursor record = fetched.records();
         while (record.advance()) {
@@ -213,6 +224,11 @@ final class SourceReader {
         }
         partition.finishFetch(start, maxFetchedTimeNanos, fetched);
         sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
+        if (newEpoch) {
+            int epoch = fetched.lastLeaderEpoch();
+            var _ = sink.requireReadPositions()
+                    .thenRun(() -> truncationGuard.onEpochStored(partition.getIndex(), epoch));
+        }
     }
 
     /** Classifies {@code count} records from the cursor's current one on, and leaves the cursor at the last of them. */

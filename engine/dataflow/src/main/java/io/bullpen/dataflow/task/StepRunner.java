@@ -199,7 +199,7 @@ final class StepRunner {
         CompletableFuture<Void> outputCommitted =
                 sink.addStep(step.getInterval().end(), step.listChunks());
         if (step.getAnnouncement().checkpoint()) {
-            sink.requireReadPositions();
+            var _ = sink.requireReadPositions();
             reportCheckpoint(step, outputCommitted);
         }
         sink.flush();

@@ -91,14 +91,15 @@ final class TransactionalSink {
         readPositions.put(sourcePartition, readPosition);
     }
 
-    /** Commits the read positions with the last added step, even if that has no rows. */
-    void requireReadPositions() {
+    /** Makes the next flush commit the read positions, even without rows. The future completes on the task's thread. */
+    CompletableFuture<Void> requireReadPositions() {
         next.storesReadPositions = !readPositions.isEmpty();
+        return next.committed;
     }
 
     /** Commits what has been added, now or after the commit in flight. */
     void flush() {
-        if (committing || (next.chunks.isEmpty() && next.stepCount == 0)) {
+        if (committing || (next.chunks.isEmpty() && next.stepCount == 0 && !next.storesReadPositions)) {
             return;
         }
         Transaction transaction = next;

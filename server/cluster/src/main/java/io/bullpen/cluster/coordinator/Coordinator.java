@@ -48,7 +48,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
      * Creates a standby.
      *
      * @param sqlAddress the {@code host:port} to which standbys forward SQL clients while this node leads
-     * @param planningThread compares plans, which on the control thread would delay holds and lease renewals
+     * @param planningThread compares plans and archives records, which on the control thread would delay holds and lease renewals
      */
     public Coordinator(String id, String sqlAddress, NodeEnvironment environment, Executor planningThread) {
         this.planningThread = planningThread;
@@ -201,6 +201,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new StrategyAdapter(this, newTerm, planningThread).start();
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();
+        new SourceArchiver(this, environment, newTerm, planningThread).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
         new DataflowMerger(this, environment, latency, newTerm).start();
         new QueryLimiter(this, newTerm).start();

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Copies the replay points of a checkpoint to its stream's marks, once per interval of event time. */
 final class MarkRecorder {
@@ -54,10 +55,21 @@ final class MarkRecorder {
                                 && offsets.size()
                                         >= catalog.getStream(table.name()).partitionCount()
                         ? List.of(new CatalogChange.AddMark(
-                                table.name(),
-                                mark,
-                                offsets.stream().map(OffsetRange::start).toList()))
+                                table.name(), mark, listFirstReadableOffsets(catalog, table, offsets)))
                         : List.of()));
+    }
+
+    /** A replay can begin below the {@code retained} offsets, with the records in its dataflow's archive. */
+    private List<Long> listFirstReadableOffsets(Catalog catalog, StreamTable table, List<OffsetRange> retained) {
+        List<ReplayMark> checkpoints = catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.table().equals(table.name()))
+                .map(control.getStatus()::findCheckpoint)
+                .toList();
+        return IntStream.range(0, retained.size())
+                .mapToObj(partition -> checkpoints.stream()
+                        .mapToLong(checkpoint -> checkpoint.getOffset(partition))
+                        .reduce(retained.get(partition).start(), Math::min))
+                .toList();
     }
 
     private static long computeInterval(ReplayMark mark) {

@@ -12,6 +12,7 @@ import io.bullpen.environment.log.RecordChunk;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +81,8 @@ final class StorageCollector {
     private CompletableFuture<Void> deleteStorage(PositionSnapshot snapshot, Set<Integer> unusedIds) {
         RecordChunk copies = snapshot.encodeCopies(unusedIds);
         return Futures.collectAll(unusedIds.stream()
-                        .map(id -> log.deleteTopic(namespace.getCheckpointTopic(id)))
+                        .flatMap(id -> Stream.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id)))
+                        .map(log::deleteTopic)
                         .toList())
                 .thenComposeAsync(
                         _ -> copies.records().length() == 0 ? CompletableFuture.allOf() : writer.commitChunk(copies),

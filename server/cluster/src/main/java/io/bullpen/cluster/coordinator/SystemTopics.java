@@ -1,6 +1,7 @@
 package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.task.CheckpointStore;
 import io.bullpen.environment.log.LogService;
 import java.util.HashMap;
@@ -39,6 +40,10 @@ public final class SystemTopics {
                 namespace.getCheckpointTopic(dataflowId),
                 CheckpointStore.PARTITION_COUNT,
                 withSegmentBytes(CHECKPOINT_SEGMENT_BYTES));
+    }
+
+    static CompletableFuture<Void> createArchiveTopic(LogService log, ArchiveTopic topic) {
+        return log.createTopic(topic.name(), ArchiveTopic.PARTITION_COUNT, withSegmentBytes(CHECKPOINT_SEGMENT_BYTES));
     }
 
     /** Configures a topic whose old records Bullpen deletes, which frees disk space one segment at a time. */

@@ -16,6 +16,7 @@ public enum Feature {
     SUSPENSION,
     WORKER_STATE_LIMIT,
     INDEXED_RECOVERY,
+    EXPIRED_SOURCE,
     TRUNCATED_CATALOG;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
@@ -50,6 +51,14 @@ public enum Feature {
                                 .checkpoint()
                                 .indexFiles()
                                 .isEmpty());
+            case EXPIRED_SOURCE ->
+                catalog.dataflows().values().stream()
+                        .flatMap(dataflow ->
+                                dataflow.proposeGeneration().recovery().checkpoint().replayPoints().stream())
+                        .anyMatch(point -> point.offset()
+                                < log.listOffsets(SimulatedFeed.TOPIC)
+                                        .get(point.partition())
+                                        .start());
             case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
                                 .getFirst()

@@ -29,6 +29,7 @@ public final class Scenario {
     private static final int DURATION_MILLIS = 20_000;
     private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
+    private static final int RETENTION_MILLIS = 40_000;
     private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
 
     private final Simulator simulator;
@@ -111,17 +112,18 @@ public final class Scenario {
 
         feed.scheduleRecords(300, DURATION_MILLIS);
         int faultCount = random.nextInt(12);
-        scheduleRandomly(faultCount, this::injectFault);
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
         scheduleRandomly(random.nextInt(5), client::changePlans);
         scheduleRandomly(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0, client::changeTableOptions);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::compactCatalog);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::recordMarks);
         scheduleRandomly(random.nextInt(2), client::createAndDropQuery);
-        simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
-
-        cluster.listNodes().forEach(cluster::restartNode);
+        runFaults(faultCount);
+        client.stopStatements();
         checkStepCredits();
+        if (random.nextInt(4) == 0) {
+            expireWaitingRecords();
+        }
         advanceFinalWatermark();
         VerificationReport report = awaitCompleteOutput();
         Catalog catalog = client.checkAcknowledgedStatements(this::readCatalog);
@@ -139,6 +141,26 @@ public final class Scenario {
                 report.rowCount(),
                 simulator.getEventCount(),
                 reachedFeatures);
+    }
+
+    /** Stops one partition or the whole feed until retention has removed every source record, then injects faults. */
+    private void expireWaitingRecords() {
+        if (random.nextBoolean()) {
+            feed.pausePartition(DURATION_MILLIS);
+            feed.scheduleRecords(100, DURATION_MILLIS);
+        }
+        runFaults(random.nextInt(3));
+        simulator.runFor(RETENTION_MILLIS);
+        cluster.getLog().expireRecords(SimulatedFeed.TOPIC);
+        feed.scheduleRecords(50, DURATION_MILLIS);
+        cluster.getProcess(cluster.listNodes().getLast()).kill();
+        runFaults(random.nextInt(3));
+    }
+
+    private void runFaults(int faultCount) {
+        scheduleRandomly(faultCount, this::injectFault);
+        simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
+        cluster.listNodes().forEach(cluster::restartNode);
     }
 
     private void recordFeatures(Catalog catalog) {
@@ -159,7 +181,7 @@ public final class Scenario {
         SimulatedProcess process = cluster.getProcess(node);
         SimulatedLog log = cluster.getLog();
         int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
-        switch (random.nextInt(15)) {
+        switch (random.nextInt(16)) {
             case 0, 1 -> process.kill();
             case 2 -> cluster.stopNode(node);
             case 3 -> nodes.forEach(name -> cluster.getProcess(name).kill());
@@ -192,6 +214,7 @@ public final class Scenario {
                 process.kill();
                 simulator.schedule(random.nextInt(durationMillis), client::issueStatement);
             }
+            case 14 -> log.electLeaders(SimulatedFeed.TOPIC);
             default -> cluster.startWorker("worker-added-" + nodes.size(), 1);
         }
         simulator.schedule(durationMillis, () -> {
@@ -232,7 +255,7 @@ public final class Scenario {
             cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
             VerificationReport report = OutputVerifier.verifyRecords(
-                    new SimulatedStore(cluster.getLog()),
+                    new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
                     client.restoreDroppedQueries(readCatalog()),
                     Namespace.DEFAULT,
                     VerificationOptions.IN_MEMORY);

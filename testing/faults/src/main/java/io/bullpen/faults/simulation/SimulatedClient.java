@@ -69,6 +69,7 @@ final class SimulatedClient {
     /** The versions of dropped queries whose topics remain, with the ends that their drops recorded. */
     private final List<QueryEntry> droppedVersions = new ArrayList<>();
 
+    private boolean stopped;
     private int queryCount;
     private int optionChangeCount;
     private int acknowledgementCount;
@@ -96,7 +97,15 @@ final class SimulatedClient {
         simulator.awaitResult(cluster.executeStatement(drawCreation("permanent", drawQuery(), drawStart())));
     }
 
+    /** The reference reads expired records too, so no query may start after they are gone. */
+    void stopStatements() {
+        stopped = true;
+    }
+
     void issueStatement() {
+        if (stopped) {
+            return;
+        }
         int choice = random.nextInt(13);
         if (choice < 2) {
             expectAnswer(reloadReferenceTable(), () -> {});

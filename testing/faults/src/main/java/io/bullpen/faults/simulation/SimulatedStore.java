@@ -20,8 +20,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Lets the verifier read the simulated log without running the simulation. */
-record SimulatedStore(SimulatedLog log) implements RecordStore {
+/**
+ * Lets the verifier read the simulated log without running the simulation.
+ *
+ * @param includesExpired true to show the source records that retention has removed, which no real client can read
+ */
+record SimulatedStore(SimulatedLog log, boolean includesExpired) implements RecordStore {
+    SimulatedStore(SimulatedLog log) {
+        this(log, false);
+    }
     /** Audits the feed's table. It first waits for the open side-output transactions, as a scan of Kafka does. */
     AuditReport runAudit(Simulator simulator, AuditSnapshot snapshot, AuditPeriod period) {
         Namespace namespace = Namespace.DEFAULT;
@@ -35,7 +42,10 @@ record SimulatedStore(SimulatedLog log) implements RecordStore {
 
     @Override
     public List<OffsetRange> listOffsets(String topic) {
-        return log.listOffsets(topic);
+        return log.listOffsets(topic).stream()
+                .map(range ->
+                        includesExpired && topic.equals(SimulatedFeed.TOPIC) ? new OffsetRange(0, range.end()) : range)
+                .toList();
     }
 
     @Override

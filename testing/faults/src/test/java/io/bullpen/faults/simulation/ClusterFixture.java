@@ -112,13 +112,20 @@ abstract class ClusterFixture {
     }
 
     void assertOutputEqualsReference() {
+        assertOutputEqualsReference(new SimulatedStore(log));
+    }
+
+    void assertOutputEqualsReference(SimulatedStore store) {
         simulator.runFor(3000);
-        assertOutputEqualsReference(getCatalog());
+        assertOutputEqualsReference(store, getCatalog());
     }
 
     void assertOutputEqualsReference(Catalog catalog) {
-        assertThat(OutputVerifier.verifyRecords(
-                                new SimulatedStore(log), catalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
+        assertOutputEqualsReference(new SimulatedStore(log), catalog);
+    }
+
+    private static void assertOutputEqualsReference(SimulatedStore store, Catalog catalog) {
+        assertThat(OutputVerifier.verifyRecords(store, catalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
                         .differences())
                 .isEmpty();
     }

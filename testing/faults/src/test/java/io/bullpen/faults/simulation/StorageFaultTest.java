@@ -84,15 +84,27 @@ class StorageFaultTest extends ClusterFixture {
     @ParameterizedTest
     @CsvSource({"false, 10", "true, 10", "true, 49"})
     void failsWhenTheSourceIsTruncatedAndGrowsAgain(boolean readByWriter, long offset) {
-        List<OffsetRange> outputs = log.listOffsets("bullpen.results.totals");
-        int usedOutput = outputs.indexOf(Collections.max(outputs, Comparator.comparingLong(OffsetRange::end)));
-        int writerTask = getProgress("totals").entry().query().getWriterTask(usedOutput, 2);
+        int writerTask = findWriterTask();
         LogPartition partition = new LogPartition("events", readByWriter ? writerTask : 1 - writerTask);
         simulator.runFor(200);
         cluster.getProcess("worker").kill();
         log.truncateRecords(partition, offset);
         runFeed(10_000);
         assertRecoveryFails("source records are no longer available", partition.toString());
+    }
+
+    /** The task without output stores its read position only with a checkpoint, which is at offset 50 at most. */
+    @Test
+    void failsWhenOnlyRecordsBeyondTheStoredReadPositionAreTruncated() {
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runFeed(3000);
+        LogPartition partition = new LogPartition("events", 1 - findWriterTask());
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(partition, 65);
+        appendEvent(partition.index(), 1500);
+        runFeed(1000);
+
+        assertRecoveryFails("source records are no longer available", partition + " was truncated at offset 65");
     }
 
     @Test
@@ -215,6 +227,12 @@ class StorageFaultTest extends ClusterFixture {
         runFeed(10_000);
 
         assertOutputEqualsReference();
+    }
+
+    private int findWriterTask() {
+        List<OffsetRange> outputs = log.listOffsets("bullpen.results.totals");
+        int usedOutput = outputs.indexOf(Collections.max(outputs, Comparator.comparingLong(OffsetRange::end)));
+        return getProgress("totals").entry().query().getWriterTask(usedOutput, 2);
     }
 
     /** Expects that the query commits nothing more, reports the cause, and can be dropped. */

@@ -1,0 +1,138 @@
+package io.bullpen.dataflow.archive;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.environment.log.RecordCursor;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed records of one fetch from a source partition. Numbers are varints, and a field is its length, or -1 for
+ * null, followed by its bytes.
+ *
+ * <pre>
+ * block:  | start offset | end offset | leader epoch | record* |
+ * record: | offset - start offset | timestamp | key field | value field | heartbeat header field |
+ * </pre>
+ *
+ * @param offsets includes transaction markers and aborted records, so a block can be empty
+ */
+record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
+    /** Consumes the records of {@code fetched}, which was requested from {@code startOffset}. */
+    static ByteSlice encodeBlock(long startOffset, FetchedRecords fetched) {
+        ByteWriter block = new ByteWriter();
+        block.writeVarint(startOffset);
+        block.writeVarint(fetched.nextOffset());
+        block.writeVarint(fetched.lastLeaderEpoch());
+        RecordCursor record = fetched.records();
+        while (record.advance()) {
+            block.writeVarint(record.getOffset() - startOffset);
+            block.writeVarint(record.getTimestampMillis());
+            writeField(block, record.getKey());
+            writeField(block, record.getValue());
+            writeField(block, record.findHeader(RecordCursor.HEARTBEAT_HEADER));
+        }
+        return block.toSlice();
+    }
+
+    static ArchiveBlock createEmpty(long offset) {
+        return new ArchiveBlock(new OffsetRange(offset, offset), ReadPosition.UNKNOWN_EPOCH, ByteSlice.EMPTY);
+    }
+
+    static ArchiveBlock decodeBlock(ByteSlice bytes) {
+        ByteReader block = new ByteReader(bytes);
+        return new ArchiveBlock(
+                new OffsetRange(block.readVarint(), block.readVarint()),
+                block.readVarintAsInt(),
+                block.readBytes(block.getRemaining()));
+    }
+
+    /** Returns the records at or above {@code firstOffset}. */
+    RecordCursor openCursor(long firstOffset) {
+        return new Cursor(new ByteReader(records), offsets.start(), firstOffset);
+    }
+
+    private static void writeField(ByteWriter target, @Nullable ByteSlice field) {
+        if (field == null) {
+            target.writeVarint(-1);
+        } else {
+            target.writeSlice(field);
+        }
+    }
+
+    private static final class Cursor implements RecordCursor {
+        private final ByteReader source;
+        private final long baseOffset;
+        private final long firstOffset;
+        private long offset;
+        private long timestampMillis;
+        private @Nullable ByteSlice key;
+        private @Nullable ByteSlice value;
+        private @Nullable ByteSlice heartbeat;
+
+        Cursor(ByteReader source, long baseOffset, long firstOffset) {
+            this.source = source;
+            this.baseOffset = baseOffset;
+            this.firstOffset = firstOffset;
+        }
+
+        @Override
+        public boolean advance() {
+            while (source.getRemaining() > 0) {
+                offset = baseOffset + source.readVarint();
+                timestampMillis = source.readVarint();
+                key = readField();
+                value = readField();
+                heartbeat = readField();
+                if (offset >= firstOffset) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        @Override
+        public long getOffset() {
+            return offset;
+        }
+
+        @Override
+        public long getTimestampMillis() {
+            return timestampMillis;
+        }
+
+        @Override
+        public byte[] getValueArray() {
+            return Objects.requireNonNullElse(value, ByteSlice.EMPTY).array();
+        }
+
+        @Override
+        public int getValueOffset() {
+            return value == null ? 0 : value.offset();
+        }
+
+        @Override
+        public int getValueLength() {
+            return value == null ? -1 : value.length();
+        }
+
+        @Override
+        public @Nullable ByteSlice getKey() {
+            return key;
+        }
+
+        @Override
+        public @Nullable ByteSlice findHeader(String name) {
+            return name.equals(RecordCursor.HEARTBEAT_HEADER) ? heartbeat : null;
+        }
+
+        private @Nullable ByteSlice readField() {
+            int length = source.readVarintAsInt();
+            return length < 0 ? null : source.readBytes(length);
+        }
+    }
+}

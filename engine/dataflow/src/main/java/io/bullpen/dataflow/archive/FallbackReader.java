@@ -1,0 +1,112 @@
+package io.bullpen.dataflow.archive;
+
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads one source topic, and takes the offsets that retention has removed from a dataflow's archive. */
+public final class FallbackReader implements LogReader {
+    private final LogService log;
+    private final ArchiveTopic archive;
+    private final LogReader reader;
+    private final Map<Integer, BlockScanner> scannersByPartition = new HashMap<>();
+    private Listing listing = new Listing(List.of(), List.of());
+
+    /** The offsets of both topics after the last fetch that missed records. */
+    private record Listing(List<OffsetRange> source, List<OffsetRange> archive) {
+        boolean isRemoved(PartitionFetch request) {
+            int index = request.partition().index();
+            return index < source.size() && request.offset() < source.get(index).start();
+        }
+    }
+
+    public FallbackReader(LogService log, ArchiveTopic archive) {
+        this.log = log;
+        this.archive = archive;
+        reader = log.openReader();
+    }
+
+    @Override
+    public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
+        return fetchListed(requests, maxWaitMillis)
+                .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
+                        ? listAndFetch(requests, failure)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+
+    private CompletableFuture<List<FetchedRecords>> fetchListed(List<PartitionFetch> requests, int maxWaitMillis) {
+        for (PartitionFetch request : requests) {
+            if (listing.isRemoved(request)) {
+                return findBlock(request).thenApply(block -> buildResults(requests, request, block));
+            }
+            scannersByPartition.remove(request.partition().index());
+        }
+        return reader.fetch(requests, maxWaitMillis);
+    }
+
+    /** Reports {@code fetchFailure} unless retention caused it and the archive exists. */
+    private CompletableFuture<List<FetchedRecords>> listAndFetch(
+            List<PartitionFetch> requests, Throwable fetchFailure) {
+        // A record is copied before retention removes it, so the archive is listed last.
+        return log.listOffsets(requests.getFirst().partition().topic())
+                .thenCompose(source -> log.listOffsets(archive.name()).thenApply(copies -> new Listing(source, copies)))
+                .exceptionallyCompose(failure ->
+                        CompletableFuture.failedFuture(LogException.isDataMissing(failure) ? fetchFailure : failure))
+                .thenCompose(latest -> {
+                    listing = latest;
+                    scannersByPartition.clear();
+                    return requests.stream().anyMatch(listing::isRemoved)
+                            ? fetchListed(requests, 0)
+                            : CompletableFuture.failedFuture(fetchFailure);
+                });
+    }
+
+    /** The deletion of blocks that no replay needs can overtake a scan. That is no reason to stop for good. */
+    private CompletableFuture<Optional<ArchiveBlock>> findBlock(PartitionFetch request) {
+        return scannersByPartition
+                .computeIfAbsent(
+                        request.partition().index(),
+                        index -> new BlockScanner(reader, archive, listing.archive(), index))
+                .findBlock(request.offset())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        LogException.isDataMissing(failure)
+                                ? new LogException(
+                                        LogException.Reason.UNAVAILABLE,
+                                        archive.name() + " was shortened during a scan",
+                                        failure)
+                                : failure));
+    }
+
+    /** Answers {@code archived} alone, which bounds a fetch to one block. The other requests get no records. */
+    private List<FetchedRecords> buildResults(
+            List<PartitionFetch> requests, PartitionFetch archived, Optional<ArchiveBlock> found) {
+        ArchiveBlock block = found.orElseThrow(() -> new LogException(
+                LogException.Reason.DATA_MISSING,
+                "retention has removed offset %d of %s".formatted(archived.offset(), archived.partition()),
+                null));
+        return requests.stream()
+                .map(request -> {
+                    ArchiveBlock records =
+                            request.equals(archived) ? block : ArchiveBlock.createEmpty(request.offset());
+                    return new FetchedRecords(
+                            records.openCursor(request.offset()),
+                            records.offsets().end(),
+                            listing.source().get(request.partition().index()).end(),
+                            records.leaderEpoch());
+                })
+                .toList();
+    }
+}

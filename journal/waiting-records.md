@@ -1,0 +1,43 @@
+# Keeping records that wait longer than the source's retention
+
+## Problem
+
+A checkpoint stores offsets, not buffered rows. With 30 s of retention, a feed was stopped for 42 s and one worker was stopped. The 213 rows
+above the watermark existed nowhere else, and the table's queries failed for good.
+
+Reading the code showed a second case that needs no restart. Behind a silent partition, a reader stops fetching the others and leaves
+their backlog in Kafka. Retention removes that too.
+
+## Options
+
+| Option | Covers | Cost | Outcome |
+| --- | --- | --- | --- |
+| Buffered rows in every checkpoint | Rows that were read | By estimate 400,000 to 600,000 rows per checkpoint at 2M events/s, and 120 million with a minute of lateness | Rejected |
+| Buffered rows in a checkpoint that is taken when steps stop | Rows that were read | A second kind of replay point, since marks and audits need the first; rows to redistribute by partition on a rescale | Rejected |
+| The same, and readers keep reading into spill files | Also the backlog | Gives up backpressure, and needs incremental files | Rejected |
+| Raise the source topic's retention while records wait | Everything | Needs `AlterConfigs` on a topic that belongs to someone else | Rejected |
+| Tasks copy raw records to a topic of ours | Also the backlog | A third transactional ID per task, and a handover at each generation | Rejected |
+| The leader copies raw records to a topic of ours | Also the backlog, and the time without workers | Bytes pass through the coordinator while output is stalled | Chosen |
+
+Only the last was built. My first plan was the second, and the unread backlog ruled it out.
+
+Raw records keep the rule that output is a function of the log and the catalog. The checkpoint format, the classification and the
+side outputs are untouched. On the busy path, a fetch has one more future stage, and nothing else changes.
+
+## Details that were not obvious
+
+- **An index per block does not scale.** A partition that trickles behind a silent one makes a block every second, 170,000 in a weekend. The
+  archive has one summary record instead, and a reader scans. Eight partitions bound what it has to skip.
+- **Blocks can be empty.** A fetch below the log's start fails even if only transaction markers lay between.
+- **The catalog pruned watermark advances below the first retained offset.** A replay from the archive needs them, so the limit is now the
+  lower of that offset and every checkpoint's.
+- **The leader's idea of the last checkpoint can be days old** until all tasks report. Copying from there would copy days of input, so it waits.
+- **Copying by age alone would copy every catch-up.** A backlog is old but not waiting. The first trigger is that nothing moves. Age counts only
+  relative to `retention.ms`, which covers a lateness or a checkpoint interval that exceeds it.
+- **The limit of 8 GiB is a trade.** Without one, a partition to which no key hashes would grow the archive until the brokers' disks were full,
+  which stops every producer.
+
+## Tests
+
+`RetentionTest` has the directed cases. A quarter of the simulated seeds remove all source records after a pause, and the reference then
+reads the removed records too, so a single lost row shows.
