@@ -28,5 +28,10 @@
       <artifactId>bullpen-reference</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-sql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

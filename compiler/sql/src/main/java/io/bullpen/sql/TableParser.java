@@ -5,7 +5,10 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.FormatOptions;
+import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
@@ -22,21 +25,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and validates the columns, constraints and options of CREATE TABLE. */
 final class TableParser {
-    private static final List<String> OPTION_NAMES = List.of(
-            "connector",
-            "topic",
-            "format",
-            "partitioned-by",
-            "partitioner",
-            "idle-timeout",
-            "checkpoint-interval",
-            "max-future-skew",
-            "timestamp-unit",
-            StreamTable.PROPERTY_PREFIX + "*");
+    private static final List<String> OPTION_NAMES = Stream.concat(
+                    Stream.of(
+                            "connector",
+                            "topic",
+                            "format",
+                            "partitioned-by",
+                            "partitioner",
+                            "idle-timeout",
+                            "checkpoint-interval",
+                            "max-future-skew",
+                            "timestamp-unit",
+                            StreamTable.PROPERTY_PREFIX + "*"),
+                    FormatOptions.ALL.stream())
+            .toList();
     private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
     private static final Set<SqlType> PARTITIONING_TYPES = Set.of(SqlType.VARCHAR, SqlType.INT, SqlType.BIGINT);
     private static final long DEFAULT_MAX_FUTURE_SKEW_NANOS =
@@ -48,6 +55,7 @@ final class TableParser {
     private final TokenCursor cursor;
     private final Token name;
     private final List<Column> columns = new ArrayList<>();
+    private final List<PathStep.Member> fields = new ArrayList<>();
     private List<Token> primaryKey = List.of();
     private @Nullable Token timeColumn;
     private long latenessNanos;
@@ -120,6 +128,17 @@ final class TableParser {
             }
         }
         columns.add(new Column(column.value(), type, nullable));
+        boolean quoted = column.kind() == Token.Kind.QUOTED_IDENTIFIER;
+        fields.add(new PathStep.Member(quoted ? column.value() : cursor.getText(column, column), quoted));
+    }
+
+    /** Columns whose names differ only in case match exactly, so that neither takes the field of the other. */
+    private ColumnSource createSource(PathStep.Member field) {
+        boolean similar = fields.stream()
+                        .filter(other -> other.name().equalsIgnoreCase(field.name()))
+                        .count()
+                > 1;
+        return new ColumnSource.Field(List.of(new PathStep.Member(field.name(), field.exact() || similar)));
     }
 
     private void declarePrimaryKey(List<Token> keyColumns) {
@@ -190,6 +209,15 @@ final class TableParser {
                     "stream \"%1$s\" needs a topic and a format; add WITH ('topic' = '%1$s', 'format' = 'json')"
                             .formatted(name.value()));
         }
+        for (String option : FormatOptions.ALL) {
+            Token token = options.findToken(option);
+            if (token != null && !FormatOptions.listNames(format).contains(option)) {
+                throw token.createError(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "format '%s' has no option '%s'; remove it, or change 'format'"
+                                .formatted(options.toMap().get("format"), option));
+            }
+        }
         return new StreamTable(
                 name.value(),
                 List.copyOf(columns),
@@ -200,7 +228,8 @@ final class TableParser {
                 findMaxFutureSkewNanos(options),
                 options.findValue("timestamp-unit", TableParser::findEpochUnitNanos, "'s', 'ms', 'us' or 'ns'"),
                 findPartitioning(options),
-                options.toMap());
+                options.toMap(),
+                fields.stream().map(this::createSource).toList());
     }
 
     private int getTimeColumnIndex() {

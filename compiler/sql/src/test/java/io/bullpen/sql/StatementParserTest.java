@@ -6,11 +6,14 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,7 +49,13 @@ class StatementParserTest {
                         null,
                         1_000L,
                         partitioning,
-                        table.options()));
+                        table.options(),
+                        Stream.of(
+                                        new PathStep.Member("Symbol", false),
+                                        new PathStep.Member("Bid", true),
+                                        new PathStep.Member("at", true))
+                                .<ColumnSource>map(member -> new ColumnSource.Field(List.of(member)))
+                                .toList()));
         assertThat(table.options()).hasSize(8).containsEntry("idle-timeout", "5 s");
     }
 

@@ -7,38 +7,25 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.Instant;
 
 /** The values that a source column accepts, in any format. */
 final class ColumnDomain {
-    private static final long NANOS_PER_SECOND = 1_000_000_000;
-    private static final long FIRST_SECOND =
-            Instant.parse("1678-01-01T00:00:00Z").getEpochSecond();
-    private static final long END_SECOND = Instant.parse("2262-01-01T00:00:00Z").getEpochSecond();
-
     final Column column;
     final TypeKind kind;
     final boolean nullable;
 
-    /** The inclusive range of an integer, an unscaled decimal that fits a word, or an epoch. */
+    /** The inclusive range of an integer, or of an unscaled decimal that fits a word. */
     private final long minimum;
 
     private final long maximum;
-    private final long epochUnitNanos;
-    private final long resolutionNanos;
 
-    /** Creates the domain of {@code column}, whose integer timestamps count units of {@code epochUnitNanos}. */
-    ColumnDomain(Column column, long epochUnitNanos) {
+    ColumnDomain(Column column) {
         this.column = column;
-        this.epochUnitNanos = epochUnitNanos;
         kind = column.type().kind();
         nullable = column.nullable();
-        resolutionNanos = getResolutionNanos(column.type());
+
         int precision = column.type().precision();
-        if (kind == TypeKind.TIMESTAMP) {
-            minimum = Math.ceilDiv(FIRST_SECOND * NANOS_PER_SECOND, epochUnitNanos);
-            maximum = (END_SECOND * NANOS_PER_SECOND - 1) / epochUnitNanos;
-        } else if (kind == TypeKind.DECIMAL && precision <= Decimals.MAX_WORD_DIGITS) {
+        if (kind == TypeKind.DECIMAL && precision <= Decimals.MAX_WORD_DIGITS) {
             maximum = Decimals.getPowerOfTen(precision) - 1;
             minimum = -maximum;
         } else {
@@ -80,17 +67,5 @@ final class ColumnDomain {
             throw InvalidRecordException.ofRange(value, SqlType.DOUBLE);
         }
         return Double.doubleToRawLongBits(value + 0.0);
-    }
-
-    long convertEpoch(long epoch) throws InvalidRecordException {
-        long nanos = checkRange(epoch) * epochUnitNanos;
-        return resolutionNanos > epochUnitNanos ? nanos - Math.floorMod(nanos, resolutionNanos) : nanos;
-    }
-
-    long convertInstant(long epochSecond, int nanoOfSecond) throws InvalidRecordException {
-        if (epochSecond < FIRST_SECOND || epochSecond >= END_SECOND) {
-            throw new InvalidRecordException(Instant.ofEpochSecond(epochSecond) + " is outside the years 1678 to 2261");
-        }
-        return epochSecond * NANOS_PER_SECOND + nanoOfSecond - nanoOfSecond % (int) resolutionNanos;
     }
 }

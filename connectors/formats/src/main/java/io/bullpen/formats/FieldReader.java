@@ -1,44 +1,244 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.Column;
+import io.bullpen.data.Decimals;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the values of one source column in the rows of the current {@link RowDecoder#decodeRows}. */
-abstract sealed class FieldReader permits AvroFieldReader, JsonFieldReader {
+/**
+ * Converts the values of any format to the type of one column, and stores them in the rows of the current
+ * {@link RowDecoder#decodeRows}. A {@code store} method requires a column that its {@link ValueKind} can fill.
+ */
+public final class FieldReader {
+    private static final int MAX_DECIMAL_BYTES = 32;
+    /** Below this magnitude, the product of a double and a power of ten is within 0.05 of its decimal value. */
+    private static final double MAX_ACCURATE_PRODUCT = 1e14;
+
     final ColumnDomain domain;
     Vector target;
     long[] words = {};
 
+    private final EpochUnit epochUnit;
+    private final NumberParser textNumber = new NumberParser();
+    private final TimestampParser timestamps = new TimestampParser();
     private final @Nullable PendingStrings strings;
     private int firstRow;
+    private int reservedEnd;
 
-    FieldReader(ColumnDomain domain) {
-        this.domain = domain;
-        target = new Vector(domain.column.type());
+    /** {@code timestampUnitNanos} is the table's {@code 'timestamp-unit'}. */
+    FieldReader(Column column, @Nullable Long timestampUnitNanos) {
+        domain = new ColumnDomain(column);
+        epochUnit = timestampUnitNanos == null
+                ? EpochUnit.ofPrecision(column.type())
+                : EpochUnit.ofDeclared(column.type(), timestampUnitNanos);
+        target = new Vector(column.type());
         strings = domain.kind == TypeKind.VARCHAR ? new PendingStrings() : null;
     }
 
-    /** Starts {@code rowCount} rows, none of which is NULL until it is marked. */
-    final void beginRows(Vector column, int newFirstRow, int rowCount) {
-        target = column;
-        words = column.getWords();
-        firstRow = newFirstRow;
-        if (column.hasMarks()) {
-            Arrays.fill(column.useMarks(), firstRow, firstRow + rowCount, Vector.PRESENT);
+    /** Stores NULL with each of {@code readers}. A problem names the column. */
+    public static void storeNulls(FieldReader[] readers, int row) throws InvalidRecordException {
+        for (FieldReader reader : readers) {
+            if (!reader.domain.nullable) {
+                throw new InvalidRecordException(
+                        reader.getSubject() + " is NOT NULL, but its field is null or missing");
+            }
+            reader.target.setMark(row, Vector.NULL);
         }
     }
 
-    /** Validates the UTF-8 text in {@code [start, end)}. It becomes the value of {@code row} in {@link #finishRows}. */
-    final void storeString(byte[] source, int start, int end, int row) throws InvalidRecordException {
+    public Column getColumn() {
+        return domain.column;
+    }
+
+    /** Returns the column as the subject of a problem. */
+    public String getSubject() {
+        return "column \"" + domain.column.name() + '"';
+    }
+
+    /** Undoes a NULL, for a format in which a later field can replace an earlier one. */
+    public void clearNull(int row) {
+        target.setMark(row, Vector.PRESENT);
+    }
+
+    /** Stores a valid word of the column's type. */
+    public void storeWord(long word, int row) {
+        words[row] = word;
+    }
+
+    public long getWord(int row) {
+        return words[row];
+    }
+
+    public void storeInteger(long value, int row) throws InvalidRecordException {
+        switch (domain.kind) {
+            case DOUBLE -> words[row] = ColumnDomain.convertDouble((double) value);
+            case DECIMAL -> storeDecimal(value, 0, row);
+            case TIMESTAMP -> words[row] = epochUnit.convertEpoch(value);
+            default -> words[row] = domain.checkRange(value);
+        }
+    }
+
+    /** A DECIMAL or a TIMESTAMP takes the shortest decimal number that identifies {@code value}. */
+    public void storeDouble(double value, int row) throws InvalidRecordException {
+        words[row] = ColumnDomain.convertDouble(value);
+        if (domain.kind != TypeKind.DOUBLE) {
+            storeFiniteDouble(value, row);
+        }
+    }
+
+    public void storeFloat(float value, int row) throws InvalidRecordException {
+        if (domain.kind == TypeKind.DECIMAL && Float.isFinite(value)) {
+            storeBigDecimal(new BigDecimal(Float.toString(value)), row);
+        } else {
+            storeDouble(value, row);
+        }
+    }
+
+    /** Stores a decimal that has the scale of this DECIMAL column. */
+    public void storeUnscaled(long unscaled, int row) throws InvalidRecordException {
+        target.setWide(row, unscaled >> 63, domain.checkRange(unscaled));
+    }
+
+    /** Stores the decimal whose unscaled value is the big-endian two's-complement integer in {@code [start, end)}. */
+    public void storeDecimalBytes(byte[] source, int start, int end, int scale, int row) throws InvalidRecordException {
+        int first = start;
+        while (end - first > Long.BYTES && source[first] == source[first + 1] >> 7) {
+            first++;
+        }
+        int length = end - first;
+        if (length == 0 || length > MAX_DECIMAL_BYTES) {
+            throw InvalidRecordException.ofRange("a decimal of " + length + " bytes", target.getType());
+        }
+        if (length > Long.BYTES) {
+            storeBigDecimal(new BigDecimal(new BigInteger(source, first, length), scale), row);
+            return;
+        }
+        long unscaled = source[first];
+        for (int index = first + 1; index < end; index++) {
+            unscaled = (unscaled << Byte.SIZE) | (source[index] & 0xFF);
+        }
+        storeDecimal(unscaled, scale, row);
+    }
+
+    /** Validates the UTF-8 text of this VARCHAR column. It becomes the value of {@code row} in {@link #finishRows}. */
+    public void storeString(byte[] source, int start, int end, int row) throws InvalidRecordException {
         Objects.requireNonNull(strings).setString(row - firstRow, source, start, end);
     }
 
-    final void finishRows(int rowCount) {
+    /** Stores the text in {@code [start, end)}, or the number or the timestamp that it denotes. */
+    public void storeText(byte[] source, int start, int end, int row) throws InvalidRecordException {
         if (strings != null) {
-            strings.writeCodes(target, firstRow, rowCount);
+            strings.setString(row - firstRow, source, start, end);
+        } else if (!TimestampParser.startsWithDate(source, start, end)
+                && textNumber.parsePrefix(source, start, end) == end) {
+            storeNumber(textNumber, source, row);
+        } else if (domain.kind == TypeKind.TIMESTAMP) {
+            words[row] = timestamps.parseTimestamp(source, start, end, epochUnit);
+        } else {
+            throw new InvalidRecordException(Utf8.quoteExcerpt(source, start, end) + " is not a number");
+        }
+    }
+
+    /** Stores the number that {@code number} has just parsed in {@code source}. */
+    public void storeNumber(NumberParser number, byte[] source, int row) throws InvalidRecordException {
+        switch (domain.kind) {
+            case DOUBLE -> words[row] = ColumnDomain.convertDouble(number.toDouble(source));
+            case DECIMAL -> {
+                if (number.isCompact()) {
+                    storeDecimal(number.getUnscaled(), number.getScale(), row);
+                } else {
+                    storeBigDecimal(number.toBigDecimal(source), row);
+                }
+            }
+            case TIMESTAMP ->
+                words[row] = number.isCompact()
+                        ? epochUnit.convertEpoch(number.getUnscaled(), number.getScale())
+                        : epochUnit.convertEpoch(number.toBigDecimal(source));
+            default -> words[row] = domain.checkRange(number.toLong(source));
+        }
+    }
+
+    /** Starts {@code rowCount} rows, none of which is NULL until it is marked. */
+    void beginRows(Vector column, int newFirstRow, int rowCount) {
+        target = column;
+        firstRow = newFirstRow;
+        reservedEnd = newFirstRow;
+        addRows(newFirstRow + rowCount);
+    }
+
+    /** Extends the started rows to at least {@code endRow}. */
+    void reserveRows(int endRow) {
+        if (endRow > reservedEnd) {
+            addRows(endRow + RecordValues.CAPACITY);
+        }
+    }
+
+    void finishRows() {
+        if (strings != null) {
+            strings.writeCodes(target, firstRow, reservedEnd - firstRow);
+        }
+    }
+
+    private void addRows(int endRow) {
+        target.ensureCapacity(endRow);
+        words = target.getWords();
+        if (target.hasMarks()) {
+            Arrays.fill(target.useMarks(), reservedEnd, endRow, Vector.PRESENT);
+        }
+        if (strings != null) {
+            strings.ensureCapacity(endRow - firstRow);
+        }
+        reservedEnd = endRow;
+    }
+
+    private void storeFiniteDouble(double value, int row) throws InvalidRecordException {
+        int scale = target.getType().scale();
+        if (domain.kind == TypeKind.TIMESTAMP) {
+            BigDecimal epoch = BigDecimal.valueOf(value);
+            words[row] = value == 0
+                    ? 0
+                    : epochUnit.convertEpoch(epoch.setScale(Math.max(1, epoch.scale()), RoundingMode.UNNECESSARY));
+            return;
+        }
+        if (scale <= Decimals.MAX_WORD_DIGITS) {
+            double scaled = value * (double) Decimals.getPowerOfTen(scale);
+            if (Math.abs(scaled) < MAX_ACCURATE_PRODUCT && Math.abs(scaled - Math.rint(scaled)) < 0.45) {
+                storeUnscaled((long) Math.rint(scaled), row);
+                return;
+            }
+        }
+        storeBigDecimal(BigDecimal.valueOf(value), row);
+    }
+
+    private void storeDecimal(long unscaled, int scale, int row) throws InvalidRecordException {
+        long shift = (long) target.getType().scale() - scale;
+        if (domain.kind == TypeKind.DOUBLE && NumberParser.isExactDouble(unscaled, scale)) {
+            words[row] = ColumnDomain.convertDouble(NumberParser.toDouble(unscaled, scale));
+            return;
+        }
+        if (domain.kind == TypeKind.DECIMAL && Math.abs(shift) <= Decimals.MAX_WORD_DIGITS) {
+            long power = Decimals.getPowerOfTen((int) Math.abs(shift));
+            long rescaled = shift < 0 ? Decimals.divideHalfUp(unscaled, power) : unscaled * power;
+            if (shift < 0 || Math.multiplyHigh(unscaled, power) == rescaled >> 63) {
+                storeUnscaled(rescaled, row);
+                return;
+            }
+        }
+        storeBigDecimal(BigDecimal.valueOf(unscaled, scale), row);
+    }
+
+    private void storeBigDecimal(BigDecimal value, int row) throws InvalidRecordException {
+        if (domain.kind == TypeKind.DOUBLE) {
+            words[row] = ColumnDomain.convertDouble(value.doubleValue());
+        } else {
+            ColumnDomain.storeDecimal(value, target, row);
         }
     }
 }

@@ -14,25 +14,25 @@ import io.bullpen.data.Vector;
  * <p>The strings of a chunk are first <em>packed</em> in a loop of their own, in which the cache misses of the dictionary
  * overlap. A packed string has its encoding in the low 7 bytes of a word, and the encoding's length in the high byte.
  */
-abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
+public abstract class FieldWriter {
     /** Measured faster than 256; see journal/record-path-speed.md. */
     static final int CHUNK_ROWS = 64;
 
-    static final long NOT_PACKED = -1;
+    protected static final long NOT_PACKED = -1;
 
     private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
 
-    final SqlType type;
+    protected final SqlType type;
     final boolean hasPrefix;
-    Vector column;
-    long[] words = {};
+    protected Vector column;
+    protected long[] words = {};
 
     private final ByteConstant nullField;
     private final long[] packedStrings;
     private int[] rows = {};
     private boolean plain;
 
-    FieldWriter(SqlType type, String nullField, boolean hasPrefix) {
+    protected FieldWriter(SqlType type, String nullField, boolean hasPrefix) {
         this.hasPrefix = hasPrefix;
         this.type = type;
         this.nullField = new ByteConstant(nullField);
@@ -41,34 +41,34 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
     }
 
     /** Returns the most bytes by which a field, apart from the contents of a string, exceeds a NULL field. */
-    abstract int getMaxValueBytes();
+    protected abstract int getMaxValueBytes();
 
     /** Returns the largest number of bytes that one byte of a string becomes. */
-    abstract int getMaxExpansion();
+    protected abstract int getMaxExpansion();
 
     /** Writes what precedes any value that is not NULL. Requires {@link #hasPrefix}. */
-    abstract int putPrefix(byte[] target, int index);
+    public abstract int putPrefix(byte[] target, int index);
 
-    abstract int putBoolean(byte[] target, int index, int row);
+    public abstract int putBoolean(byte[] target, int index, int row);
 
-    abstract int putInteger(byte[] target, int index, int row);
+    public abstract int putInteger(byte[] target, int index, int row);
 
-    abstract int putDouble(byte[] target, int index, int row);
+    public abstract int putDouble(byte[] target, int index, int row);
 
-    abstract int putDecimal(byte[] target, int index, int row);
+    public abstract int putDecimal(byte[] target, int index, int row);
 
-    abstract int putWideDecimal(byte[] target, int index, int row);
+    protected abstract int putWideDecimal(byte[] target, int index, int row);
 
-    abstract int putTimestamp(byte[] target, int index, int row);
+    public abstract int putTimestamp(byte[] target, int index, int row);
 
     /** Writes any string. */
-    abstract int putEntry(byte[] target, int index, StringDictionary dictionary, int code);
+    protected abstract int putEntry(byte[] target, int index, StringDictionary dictionary, int code);
 
     /** Packs the string of {@code length} bytes that starts with {@code firstWord}, or returns {@link #NOT_PACKED}. */
-    abstract long packString(long firstWord, int length);
+    protected abstract long packString(long firstWord, int length);
 
     /** Writes the string of the row {@code rows[selectionIndex]}. */
-    final int putString(byte[] target, int index, int selectionIndex) {
+    public final int putString(byte[] target, int index, int selectionIndex) {
         long packed = packedStrings[selectionIndex & (CHUNK_ROWS - 1)];
         if (packed == NOT_PACKED) {
             return putEntry(target, index, column.getDictionary(), (int) words[rows[selectionIndex]]);
@@ -78,11 +78,11 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
     }
 
     /** Returns true if the row's word alone describes its value. */
-    final boolean isWord(int row) {
+    public final boolean isWord(int row) {
         return plain || (column.getMark(row) == Vector.PRESENT && column.getHighWord(row) == words[row] >> 63);
     }
 
-    final int putNullOrWide(byte[] target, int index, int row) {
+    public final int putNullOrWide(byte[] target, int index, int row) {
         return column.getMark(row) == Vector.PRESENT
                 ? putWideDecimal(target, hasPrefix ? putPrefix(target, index) : index, row)
                 : nullField.copyTo(target, index);
@@ -99,7 +99,7 @@ abstract sealed class FieldWriter permits AvroFieldWriter, TextFieldWriter {
     }
 
     /** Packs the encoding in the low {@code length} bytes of {@code bytes}, if there is room for it. */
-    static long packBytes(long bytes, int length) {
+    protected static long packBytes(long bytes, int length) {
         return (bytes & (-1L >>> Byte.SIZE)) | ((long) length << LENGTH_SHIFT) | ((Long.BYTES - 1 - length) >> 31);
     }
 

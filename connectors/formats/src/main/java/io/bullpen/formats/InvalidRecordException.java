@@ -1,19 +1,27 @@
 package io.bullpen.formats;
 
-import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 
 /** Ends the decoding of a record. It is expected on bad input, so it has no stack trace. */
-final class InvalidRecordException extends Exception {
-    InvalidRecordException(String message) {
+public final class InvalidRecordException extends Exception {
+    public InvalidRecordException(String message) {
         super(message, null, false, false);
     }
 
-    static InvalidRecordException ofRange(Object value, SqlType type) {
+    public static InvalidRecordException ofRange(Object value, SqlType type) {
         return new InvalidRecordException(value + " is out of range for " + type);
     }
 
-    String describeFor(Column column) {
-        return "column \"" + column.name() + "\": " + getMessage();
+    /** Returns {@code index + byteCount}, which must be in {@code [index, end]}. */
+    public static int checkLength(int index, int end, long byteCount) throws InvalidRecordException {
+        if (byteCount < 0 || byteCount > end - index) {
+            throw new InvalidRecordException("expected " + byteCount + " bytes, but " + (end - index) + " remain");
+        }
+        return index + (int) byteCount;
+    }
+
+    /** Returns this problem as one of {@code subject}, such as {@code column "price"}. */
+    public InvalidRecordException addSubject(String subject) {
+        return new InvalidRecordException(subject + ": " + getMessage());
     }
 }

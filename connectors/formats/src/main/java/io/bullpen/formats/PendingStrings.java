@@ -22,14 +22,26 @@ final class PendingStrings {
     private final ByteWriter bytes = new ByteWriter();
 
     /** The head and the key of each value's string, as {@link ShortStringCache} defines them. */
-    private final long[] heads = new long[RecordValues.CAPACITY];
+    private long[] heads = {};
 
-    private final long[] keys = new long[RecordValues.CAPACITY];
+    private long[] keys = {};
 
-    private final int[] misses = new int[RecordValues.CAPACITY];
-    private final long[] missHashes = new long[RecordValues.CAPACITY];
-    private final int[] scratch = new int[2 * RecordValues.CAPACITY];
+    private int[] misses = {};
+    private long[] missHashes = {};
+    private int[] scratch = {};
     private final byte[] shortString = new byte[2 * Long.BYTES];
+
+    /** Makes room for {@code count} values, and keeps the present ones. */
+    void ensureCapacity(int count) {
+        if (count > keys.length) {
+            int capacity = Math.max(count, 2 * keys.length);
+            heads = Arrays.copyOf(heads, capacity);
+            keys = Arrays.copyOf(keys, capacity);
+            misses = new int[capacity];
+            missHashes = new long[capacity];
+            scratch = new int[2 * capacity];
+        }
+    }
 
     /** Validates the UTF-8 text in {@code [start, end)}, and makes it the string of the value at {@code index}. */
     void setString(int index, byte[] source, int start, int end) throws InvalidRecordException {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * start after one byte for their length, and are moved if it needs more. {@code start} is the index of the record.
  */
 final class RecordFraming {
-    /** The body length, the lengths of key and value, a closing brace, and the bytes that a writer may change. */
+    /** The body length, the lengths of key and value, a terminator, and the bytes that a writer may change. */
     static final int MAX_BYTES = Integer.BYTES + 2 * ByteWriter.MAX_VARINT_BYTES + 1 + Long.BYTES;
 
     private static final int MAX_ONE_BYTE_VARINT = 63;
@@ -39,11 +39,6 @@ final class RecordFraming {
         int end = insertLength(bytes, valueStart - 1, valueEnd);
         ByteWriter.putInt(bytes, start, end - getBodyStart(start));
         return end;
-    }
-
-    static int finishJsonRecord(byte[] bytes, int start, int valueStart, int membersEnd) {
-        bytes[membersEnd] = '}';
-        return finishRecord(bytes, start, valueStart, membersEnd + 1);
     }
 
     private static int getBodyStart(int start) {

@@ -9,7 +9,6 @@ import static java.lang.constant.ConstantDescs.CD_void;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.TypeKind;
-import io.bullpen.plan.table.DataFormat;
 import io.bullpen.runtime.GeneratedClasses;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -19,6 +18,7 @@ import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates one {@link RecordLoop} per {@link Shape}. For one key and one column, the loop's body is equivalent to:
@@ -75,7 +75,11 @@ final class RecordLoopGenerator {
     }
 
     /** What distinguishes the code of one loop. The first {@code keyCount} of {@code fields} form the key. */
-    private record Shape(Part part, List<Field> fields, int keyCount, DataFormat format) {}
+    private record Shape(
+            Part part,
+            List<Field> fields,
+            int keyCount,
+            @Nullable Character terminator) {}
 
     private record Field(ClassDesc writerClass, TypeKind kind, boolean hasPrefix) {}
 
@@ -93,12 +97,12 @@ final class RecordLoopGenerator {
                 .toArray();
     }
 
-    static RecordLoop getLoop(Part part, FieldWriter[] writers, int keyCount, DataFormat format) {
+    static RecordLoop getLoop(Part part, FieldWriter[] writers, int keyCount, @Nullable Character terminator) {
         List<Field> fields = Arrays.stream(writers)
                 .map(writer ->
                         new Field(ClassDesc.of(writer.getClass().getName()), writer.type.kind(), writer.hasPrefix))
                 .toList();
-        return LOOPS.getInstance(new Shape(part, fields, keyCount, format));
+        return LOOPS.getInstance(new Shape(part, fields, keyCount, terminator));
     }
 
     private void emitLoop() {
@@ -180,9 +184,15 @@ final class RecordLoopGenerator {
             code.invokevirtual(
                     PREFIXES, "finishPrefix", MethodTypeDesc.of(CD_int, BYTES, CD_int, CD_int, CD_int, CD_int));
         } else {
-            String finish = shape.format() == DataFormat.JSON ? "finishJsonRecord" : "finishRecord";
+            if (shape.terminator() != null) {
+                code.aload(bytesSlot)
+                        .iload(indexSlot)
+                        .loadConstant((int) shape.terminator())
+                        .bastore();
+                code.iinc(indexSlot, 1);
+            }
             code.aload(bytesSlot).iload(startSlot).iload(valueStartSlot).iload(indexSlot);
-            emitFraming(finish, CD_int, BYTES, CD_int, CD_int, CD_int);
+            emitFraming("finishRecord", CD_int, BYTES, CD_int, CD_int, CD_int);
         }
         code.istore(startSlot);
     }

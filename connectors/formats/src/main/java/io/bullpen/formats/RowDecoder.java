@@ -1,73 +1,160 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.Column;
 import io.bullpen.data.RecordValues;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the record values of a stream into vectors. It never throws on bad input, and belongs to one thread. */
-public abstract sealed class RowDecoder permits AvroRowDecoder, JsonRowDecoder {
+/**
+ * Decodes record values into vectors. A record has one row, or one for each element of its longest ARRAY column. A
+ * decoder never throws on bad input, and belongs to one thread.
+ */
+public final class RowDecoder {
+    private final RecordParser parser;
+    private final FieldReader[] readers;
+    private final ArrayReader[] arrays;
+    /** The readers of the columns that have one value in all rows of a record. */
+    private final FieldReader[] repeatedReaders;
+
     /** Why each of the current values is invalid, or null. */
     private final @Nullable String[] problems = new String[RecordValues.CAPACITY];
 
+    private final int[] rowCounts = new int[RecordValues.CAPACITY];
     private final RecordValues singleValue = new RecordValues();
-
     /** The index after the last problem. */
     private int problemEnd;
 
+    private RowDecoder(
+            RecordParser parser,
+            List<FieldReader> readers,
+            List<ArrayReader> arrays,
+            List<FieldReader> repeatedReaders) {
+        this.parser = parser;
+        this.readers = readers.toArray(FieldReader[]::new);
+        this.arrays = arrays.toArray(ArrayReader[]::new);
+        this.repeatedReaders = repeatedReaders.toArray(FieldReader[]::new);
+        Arrays.fill(rowCounts, 1);
+    }
+
+    /** Returns a decoder of the columns of {@code table} that lie in the record's value. */
     public static RowDecoder create(StreamTable table) {
-        return switch (table.format()) {
-            case AVRO -> new AvroRowDecoder(table.columns());
-            case JSON -> new JsonRowDecoder(table);
-        };
+        List<FieldReader> readers = createReaders(table.columns(), table.timestampUnitNanos());
+        SelectionBuilder builder = new SelectionBuilder();
+        for (int i = 0; i < readers.size(); i++) {
+            switch (table.sources().get(i)) {
+                case ColumnSource.Field(List<PathStep> path) -> builder.addField(path, readers.get(i));
+                case ColumnSource.ArrayLength(List<PathStep> path) -> builder.addArrayLength(path, readers.get(i));
+            }
+        }
+        Selection selection = builder.buildSelection();
+        RecordParser parser = RecordFormat.of(table.format()).createParser(table, selection);
+        return new RowDecoder(parser, readers, builder.listArrays(), selection.listReaders());
+    }
+
+    /** Returns a decoder of what a {@link RowEncoder} of {@code format} and {@code columns} writes. */
+    public static RowDecoder createForResults(DataFormat format, List<Column> columns) {
+        List<FieldReader> readers = createReaders(columns, null);
+        return new RowDecoder(RecordFormat.of(format).createResultParser(readers), readers, List.of(), readers);
+    }
+
+    private static List<FieldReader> createReaders(List<Column> columns, @Nullable Long timestampUnitNanos) {
+        return columns.stream()
+                .map(column -> new FieldReader(column, timestampUnitNanos))
+                .toList();
     }
 
     /**
      * Decodes {@code values}, of which none is null, into the rows from {@code firstRow} on, replacing whatever an
-     * earlier call left there. The row of a value with a {@link #getProblem problem} has unspecified contents.
+     * earlier call left there. A value with a {@link #getProblem problem} has one row with unspecified contents.
      *
-     * @param columns one vector per table column, with capacity for those rows
+     * @param columns one vector per column
      */
-    public final void decodeRows(RecordValues values, Vector[] columns, int firstRow) {
-        FieldReader[] readers = getReaders();
+    public void decodeRows(RecordValues values, Vector[] columns, int firstRow) {
         for (int i = 0; i < readers.length; i++) {
             readers[i].beginRows(columns[i], firstRow, values.getCount());
         }
-        readRecords(values, firstRow);
+        Arrays.fill(problems, 0, problemEnd, null);
+        problemEnd = 0;
+        if (arrays.length == 0) {
+            parseRecords(values, firstRow);
+        } else {
+            parseRecordsWithArrays(values, firstRow);
+        }
         for (FieldReader reader : readers) {
-            reader.finishRows(values.getCount());
+            reader.finishRows();
+        }
+        for (int i = 0; arrays.length > 0 && i < repeatedReaders.length; i++) {
+            repeatFirstRows(repeatedReaders[i].target, firstRow, values.getCount());
         }
     }
 
     /** Returns why the value at {@code index} of the last call is invalid, or null if it is valid. */
-    public final @Nullable String getProblem(int index) {
+    public @Nullable String getProblem(int index) {
         return problems[index];
     }
 
+    /** Returns the number of rows, at least 1, of the value at {@code index} of the last call. */
+    public int getRowCount(int index) {
+        return rowCounts[index];
+    }
+
     /** Is {@link #decodeRows} for one value, and returns its problem. */
-    public final @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
+    public @Nullable String decodeRow(byte[] source, int offset, int length, Vector[] columns, int row) {
         singleValue.reset(source);
         singleValue.addValue(offset, length);
         decodeRows(singleValue, columns, row);
         return getProblem(0);
     }
 
-    /** Returns the reader of each column. */
-    abstract FieldReader[] getReaders();
-
-    /** Passes the fields of one record to the readers, and returns its problem, if any. */
-    abstract @Nullable String readRecord(byte[] source, int offset, int length, int row);
-
-    private void readRecords(RecordValues values, int firstRow) {
-        Arrays.fill(problems, 0, problemEnd, null);
-        problemEnd = 0;
+    private void parseRecords(RecordValues values, int firstRow) {
         for (int i = 0; i < values.getCount(); i++) {
-            String problem = readRecord(values.getArray(), values.getOffset(i), values.getLength(i), firstRow + i);
-            if (problem != null) {
-                problems[i] = problem;
-                problemEnd = i + 1;
+            parseRecord(values, i, firstRow + i);
+        }
+    }
+
+    private void parseRecordsWithArrays(RecordValues values, int firstRow) {
+        int row = firstRow;
+        for (int i = 0; i < values.getCount(); i++) {
+            parseRecord(values, i, row);
+            int rowCount = 1;
+            for (int j = 0; problems[i] == null && j < arrays.length; j++) {
+                rowCount = Math.max(rowCount, arrays[j].getLength(row));
             }
+            for (FieldReader reader : readers) {
+                reader.reserveRows(row + rowCount + values.getCount() - i - 1);
+            }
+            for (int j = 0; problems[i] == null && j < arrays.length; j++) {
+                arrays[j].padRows(row, rowCount);
+            }
+            rowCounts[i] = rowCount;
+            row += rowCount;
+        }
+    }
+
+    private void parseRecord(RecordValues values, int index, int row) {
+        int start = values.getOffset(index);
+        try {
+            parser.parseRecord(values.getArray(), start, start + values.getLength(index), row);
+        } catch (InvalidRecordException e) {
+            problems[index] = e.getMessage();
+            problemEnd = index + 1;
+        }
+    }
+
+    private void repeatFirstRows(Vector column, int firstRow, int recordCount) {
+        int row = firstRow;
+        for (int i = 0; i < recordCount; i++) {
+            for (int copy = row + 1; copy < row + rowCounts[i]; copy++) {
+                column.setMark(copy, column.getMark(row));
+                column.setWide(copy, column.getHighWord(row), column.getWords()[row]);
+            }
+            row += rowCounts[i];
         }
     }
 }

@@ -22,7 +22,7 @@ public final class RowEncoder {
     private final FieldWriter[] writers;
 
     private final int keyCount;
-    private final DataFormat format;
+    private final RecordFormat format;
     private final FieldRange allFields;
     private final Vector[] fields;
 
@@ -46,22 +46,20 @@ public final class RowEncoder {
                 ByteWriter[] targets);
     }
 
-    private RowEncoder(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
+    private RowEncoder(RecordFormat format, List<Column> columns, List<SqlType> keyTypes) {
         this.format = format;
         keyCount = keyTypes.size();
         Stream<FieldWriter> keyWriters =
                 IntStream.range(0, keyCount).mapToObj(i -> TextFieldWriter.ofKeyPart(keyTypes.get(i), i));
-        Stream<FieldWriter> columnWriters = IntStream.range(0, columns.size()).mapToObj(i -> switch (format) {
-            case AVRO -> new AvroFieldWriter(columns.get(i));
-            case JSON -> TextFieldWriter.ofJsonMember(columns.get(i), i);
-        });
+        Stream<FieldWriter> columnWriters =
+                IntStream.range(0, columns.size()).mapToObj(i -> format.createWriter(columns.get(i), i));
         writers = Stream.concat(keyWriters, columnWriters).toArray(FieldWriter[]::new);
         fields = new Vector[writers.length];
         allFields = selectFields(Part.RECORD, 0, writers.length);
     }
 
     public static RowEncoder create(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
-        return new RowEncoder(format, columns, keyTypes);
+        return new RowEncoder(RecordFormat.of(format), columns, keyTypes);
     }
 
     /** Appends the first {@code count} of {@code rows} to {@code target}. */
@@ -106,7 +104,8 @@ public final class RowEncoder {
         return new FieldRange(
                 part,
                 selected,
-                RecordLoopGenerator.getLoop(part, selected, part == Part.SUFFIX ? 0 : keyCount, format));
+                RecordLoopGenerator.getLoop(
+                        part, selected, part == Part.SUFFIX ? 0 : keyCount, format.getTerminator()));
     }
 
     /** Consecutive fields of a record, with their loop. */

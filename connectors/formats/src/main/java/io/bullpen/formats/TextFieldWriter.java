@@ -11,7 +11,7 @@ import java.math.BigDecimal;
 import java.util.stream.IntStream;
 
 /** Writes a column as a member of a JSON object, or as a part of a record key. */
-final class TextFieldWriter extends FieldWriter {
+public final class TextFieldWriter extends FieldWriter {
     /** A sign, a leading zero, a decimal point and all digits. Every other type is shorter. */
     private static final int MAX_VALUE_BYTES = SqlType.MAX_DECIMAL_PRECISION + 3;
 
@@ -40,7 +40,7 @@ final class TextFieldWriter extends FieldWriter {
         timestamps = new TimestampFormatter(type);
     }
 
-    static FieldWriter ofJsonMember(Column column, int columnIndex) {
+    public static FieldWriter ofJsonMember(Column column, int columnIndex) {
         String prefix = (columnIndex == 0 ? "{\"" : ",\"") + escapeJson(column.name()) + "\":";
         return new TextFieldWriter(column.type(), prefix, true);
     }
@@ -54,54 +54,54 @@ final class TextFieldWriter extends FieldWriter {
     }
 
     @Override
-    int getMaxValueBytes() {
+    protected int getMaxValueBytes() {
         return MAX_VALUE_BYTES;
     }
 
     @Override
-    int getMaxExpansion() {
+    protected int getMaxExpansion() {
         return json ? CONTROL_ESCAPES[0].getLength() : 2;
     }
 
     @Override
-    int putBoolean(byte[] target, int index, int row) {
+    public int putBoolean(byte[] target, int index, int row) {
         return (words[row] != 0 ? TRUE : FALSE).copyTo(target, index);
     }
 
     @Override
-    int putInteger(byte[] target, int index, int row) {
+    public int putInteger(byte[] target, int index, int row) {
         return putDecimal(target, index, row);
     }
 
     @Override
-    int putDouble(byte[] target, int index, int row) {
+    public int putDouble(byte[] target, int index, int row) {
         return drainText(target, index, text.append(Double.longBitsToDouble(words[row])));
     }
 
     @Override
-    int putDecimal(byte[] target, int index, int row) {
+    public int putDecimal(byte[] target, int index, int row) {
         return words[row] == Long.MIN_VALUE ? putWideDecimal(target, index, row) : putNumber(target, index, words[row]);
     }
 
     @Override
-    int putTimestamp(byte[] target, int index, int row) {
+    public int putTimestamp(byte[] target, int index, int row) {
         int start = putQuote(target, index);
         return putQuote(target, timestamps.putTimestamp(target, start, words[row]));
     }
 
     @Override
-    int putWideDecimal(byte[] target, int index, int row) {
+    protected int putWideDecimal(byte[] target, int index, int row) {
         BigDecimal value = Decimals.toBigDecimal(column.getHighWord(row), words[row], type.scale());
         return drainText(target, index, text.append(value.toPlainString()));
     }
 
     @Override
-    int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
+    protected int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
         return putQuote(target, putCharacters(target, putQuote(target, index), dictionary, code));
     }
 
     @Override
-    long packString(long firstWord, int length) {
+    protected long packString(long firstWord, int length) {
         if (length == 0 || Long.numberOfTrailingZeros(findEscapes(firstWord)) >>> 3 < length) {
             return NOT_PACKED;
         }
@@ -113,7 +113,7 @@ final class TextFieldWriter extends FieldWriter {
     }
 
     @Override
-    int putPrefix(byte[] target, int index) {
+    public int putPrefix(byte[] target, int index) {
         return prefix.copyTo(target, index);
     }
 

@@ -1,19 +1,18 @@
 package io.bullpen.formats;
 
 import io.bullpen.data.ByteReader;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Decimals;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 
-/** Parses {@code yyyy-MM-dd[(T| )HH:mm[:ss[.fffffffff]][Z|+HH:mm|-HH:mm]]}, and keeps the last date's value. */
+/** Parses {@code yyyy-MM-dd[(T| )HH:mm[:ss[.fffffffff]][[ ](Z|UTC|(+|-)HH[[:]mm])]]}, and keeps the last date's value. */
 final class TimestampParser {
     private static final int DATE_LENGTH = "yyyy-MM-dd".length();
     private static final int MAX_FRACTION_DIGITS = 9;
     private static final int MAX_OFFSET_SECONDS = ZoneOffset.MAX.getTotalSeconds();
-    private static final int MAX_QUOTED_BYTES = 64;
+
     private static final int SECONDS_PER_DAY = 86_400;
 
     private final byte[] cachedDate = LocalDate.EPOCH.toString().getBytes(StandardCharsets.US_ASCII);
@@ -27,7 +26,7 @@ final class TimestampParser {
         return end - start >= DATE_LENGTH && text[start + 4] == '-' && text[start + 7] == '-';
     }
 
-    long parseTimestamp(byte[] text, int textStart, int textEnd, ColumnDomain domain) throws InvalidRecordException {
+    long parseTimestamp(byte[] text, int textStart, int textEnd, EpochUnit unit) throws InvalidRecordException {
         start = textStart;
         end = textEnd;
         long second = readDate(text) * SECONDS_PER_DAY;
@@ -43,7 +42,7 @@ final class TimestampParser {
             }
         }
         checkSyntax(index == end, text);
-        return domain.convertInstant(second, nanoOfSecond);
+        return unit.convertInstant(second, nanoOfSecond);
     }
 
     private long readDate(byte[] text) throws InvalidRecordException {
@@ -70,9 +69,21 @@ final class TimestampParser {
     }
 
     private int readOffset(byte[] text) throws InvalidRecordException {
+        trySkip(text, ' ');
+        if (trySkip(text, 'Z')) {
+            return 0;
+        }
+        if (trySkip(text, 'U')) {
+            checkSyntax(trySkip(text, 'T') && trySkip(text, 'C'), text);
+            return 0;
+        }
         boolean negative = trySkip(text, '-');
         checkSyntax(negative || trySkip(text, '+'), text);
-        int seconds = readHoursAndMinutes(text);
+        int seconds = readTwoDigits(text, 23) * 3600;
+        if (index < end) {
+            trySkip(text, ':');
+            seconds += readTwoDigits(text, 59) * 60;
+        }
         checkSyntax(seconds <= MAX_OFFSET_SECONDS, text);
         return negative ? -seconds : seconds;
     }
@@ -126,7 +137,8 @@ final class TimestampParser {
     }
 
     private InvalidRecordException createSyntaxError(byte[] text) {
-        String quoted = new ByteSlice(text, start, Math.min(end - start, MAX_QUOTED_BYTES)).decodeUtf8();
-        return new InvalidRecordException("\"" + quoted + "\" is not a timestamp such as \"2027-01-08T14:30:00.25Z\"");
+
+        return new InvalidRecordException(
+                Utf8.quoteExcerpt(text, start, end) + " is not a timestamp such as \"2027-01-08T14:30:00.25Z\"");
     }
 }

@@ -6,6 +6,7 @@ import io.bullpen.data.Hashing;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.FormatOptions;
 import io.bullpen.plan.table.StreamTable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A random schema, and random values for it with every magnitude and every kind of character. */
 final class RandomRows {
@@ -34,6 +36,20 @@ final class RandomRows {
 
     static StreamTable createTable(List<Column> columns, DataFormat format, Long timestampUnitNanos) {
         return new StreamTable("t", columns, 0, 0, "t", format, null, timestampUnitNanos, null, new TreeMap<>());
+    }
+
+    /** Returns a table that reads the records of a result with these columns. */
+    StreamTable createResultTable(DataFormat format) {
+        if (format == DataFormat.JSON) {
+            return createTable(columns, format, null);
+        }
+        List<Column> renamed = IntStream.range(0, columns.size())
+                .mapToObj(i -> new Column(
+                        "c" + i, columns.get(i).type(), columns.get(i).nullable()))
+                .toList();
+        StreamTable table = createTable(renamed, format, null);
+        table.options().put(FormatOptions.AVRO_SCHEMA, RecordFormat.of(format).formatResultSchema("t", renamed));
+        return table;
     }
 
     static Vector[] createVectors(List<Column> columns, int capacity) {

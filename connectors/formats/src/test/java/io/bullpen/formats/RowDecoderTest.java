@@ -2,39 +2,29 @@ package io.bullpen.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
-import io.bullpen.data.RecordValues;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
-import io.bullpen.data.Vector;
 import io.bullpen.plan.table.DataFormat;
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.RowFormats;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the decoders with those of the reference, which use the Avro and Jackson libraries. */
 class RowDecoderTest {
-    private static final byte[] SYNTAX = "{}[]\",:\\ -+.eE0019TZun".getBytes(StandardCharsets.US_ASCII);
 
     @ParameterizedTest
     @EnumSource
     void matchesLibrariesOnValidAndMutatedRecords(DataFormat format) {
         for (int seed = 0; seed < 400; seed++) {
             RandomRows rows = new RandomRows(seed);
-            Comparison comparison = new Comparison(RandomRows.createTable(rows.columns, format, null));
+            DecoderComparison comparison = new DecoderComparison(rows.createResultTable(format));
             for (int i = 0; i < 20; i++) {
                 Object[] row = rows.drawRow();
                 byte[] record = RowFormats.encodeRow(row, rows.columns, format);
@@ -42,7 +32,7 @@ class RowDecoderTest {
                         .as("seed %d", seed)
                         .isNull();
                 for (int mutation = 0; mutation < 20; mutation++) {
-                    comparison.compareDecoders(mutateRecord(record, rows.random));
+                    comparison.compareDecoders(DecoderComparison.mutateRecord(record, rows.random));
                 }
             }
         }
@@ -54,13 +44,19 @@ class RowDecoderTest {
                 0 -0 -0.0 1. .5 01 +1 1.0 1.5 1e2 1E+2 100e-2 0.00005 -0.00005 0.000049999999999999999999 99999.99995 1e
                 2147483648 -2147483648 9223372036854775807 9223372036854775808 -9223372036854775808 18446744073709551617
                 1e999999999 1e-999999999 0e999999999 1e99999999999 1e-99999999999 1e400 -1e-400 4.9e-324 NaN Infinity
-                1799379600 1799379600123 1799379600123456 1799379600123456789 -1 31535999999 true false null [] {} [1,]
+                1799379600 1799379600123 1799379600123456 1799379600123456789 1740000000.25 1740000000250.5 1740000000.0 1.74000000025e9 -1.5 0.0
+                1740000000.1234567891 9999999999.5 2027-01-08T01:02+0130 2027-01-08T01:02:03-05 2027-01-08T01:02+1
+                2027-01-08T01:02+01: 2027-01-08T01:02UTC 2027-01-08+01
+                -1 31535999999 true false null [] {} [1,]
                 [{"a":[null,"]"]}] {"a":1,} 2027-01-08 2027-02-29 2028-02-29T23:59 2027-01-08T24:00 1677-12-31T23:00-01:00
                 2027-01-08T01:02:03.123456789+18:00 2027-01-08T01:02:03.1234567891 2027-01-08T01:02+18:01 2262-01-01
                 1969-12-31T23:59:59.9999Z 2027-01-08Z \\u0031 \\ud83d\\ude00 \\ud83d\\n \\ude00 \\u00e9\\/\\u20AC \\x""".split("\\s")));
         values.addAll(List.of(
                 "",
                 "2027-01-08 01:02:03.5",
+                "2027-01-08 01:02:03.5 +0000",
+                "2027-01-08 01:02 UTC",
+                "2027-01-08 01:02 ",
                 "0." + "1".repeat(999),
                 "0." + "1".repeat(1000),
                 "[".repeat(999) + "]".repeat(999),
@@ -77,8 +73,8 @@ class RowDecoderTest {
                 SqlType.ofTimestamp(3),
                 SqlType.ofTimestamp(9))) {
             for (Long unitNanos : Arrays.asList(null, 1_000L)) {
-                Comparison comparison = new Comparison(RandomRows.createTable(
-                        List.of(new Column("v", type, true), new Column("V", type, true)), DataFormat.JSON, unitNanos));
+                DecoderComparison comparison = new DecoderComparison(RandomRows.createTable(
+                        List.of(new Column("v", type, true), new Column("w", type, true)), DataFormat.JSON, unitNanos));
                 for (String layout : List.of(
                         "{\"v\":#}",
                         "{\"V\":\"#\"}",
@@ -96,7 +92,7 @@ class RowDecoderTest {
     @Test
     void explainsRejections() {
         List<Column> columns = List.of(new Column("t", SqlType.ofTimestamp(6), false));
-        Comparison json = new Comparison(RandomRows.createTable(columns, DataFormat.JSON, null));
+        DecoderComparison json = new DecoderComparison(RandomRows.createTable(columns, DataFormat.JSON, null));
         assertThat(json.compareDecoders("{\"t\":1799379600}")).contains("\"t\"", "1799379600", "'timestamp-unit'");
         assertThat(json.compareDecoders("{}")).contains("NOT NULL");
         assertThat(json.compareDecoders("{\"t\" 1}")).contains("byte 5", "':'");
@@ -105,7 +101,7 @@ class RowDecoderTest {
                 .contains("byte 5");
         assertThat(json.compareDecoders("{\"" + "x".repeat(50_001) + "\":1}")).contains("50000 characters");
 
-        Comparison avro = new Comparison(
+        DecoderComparison avro = new DecoderComparison(
                 RandomRows.createTable(List.of(new Column("s", SqlType.VARCHAR, false)), DataFormat.AVRO, null));
         assertThat(avro.compareDecoders(HexFormat.of().parseHex("8080808080800261")))
                 .contains("but 1 remain");
@@ -116,11 +112,11 @@ class RowDecoderTest {
     void matchesLibrariesWhenValidAndMutatedRecordsAreDecodedTogether(DataFormat format) {
         for (int seed = 0; seed < 100; seed++) {
             RandomRows rows = new RandomRows(seed);
-            Comparison comparison = new Comparison(RandomRows.createTable(rows.columns, format, null));
+            DecoderComparison comparison = new DecoderComparison(rows.createResultTable(format));
             for (int i = 0; i < 3; i++) {
                 comparison.compareManyRecords(() -> {
                     byte[] record = RowFormats.encodeRow(rows.drawRow(), rows.columns, format);
-                    return rows.random.nextInt(4) == 0 ? mutateRecord(record, rows.random) : record;
+                    return rows.random.nextInt(4) == 0 ? DecoderComparison.mutateRecord(record, rows.random) : record;
                 });
             }
         }
@@ -131,7 +127,7 @@ class RowDecoderTest {
     @EnumSource
     void distinguishesSimilarStringsWhileDictionariesGrowAndChange(DataFormat format) {
         List<Column> columns = List.of(new Column("s", SqlType.VARCHAR, true));
-        Comparison comparison = new Comparison(RandomRows.createTable(columns, format, null));
+        DecoderComparison comparison = new DecoderComparison(RandomRows.createTable(columns, format, null));
         Random random = new Random(1);
         for (int round = 0; round < 400; round++) {
             int lengthBound = 5 + round % 200 / 12;
@@ -144,84 +140,6 @@ class RowDecoderTest {
                 Object[] row = {random.nextInt(5) == 0 ? null : text.toString()};
                 return RowFormats.encodeRow(row, columns, format);
             });
-        }
-    }
-
-    private static byte[] mutateRecord(byte[] record, Random random) {
-        int index = random.nextInt(record.length);
-        int resumeIndex = random.nextInt(8) == 0 ? record.length : index + random.nextInt(2);
-        ByteWriter mutated = new ByteWriter();
-        mutated.writeBytes(record, 0, index);
-        for (int i = random.nextInt(3); i > 0; i--) {
-            mutated.writeByte(random.nextInt(3) == 0 ? random.nextInt() : SYNTAX[random.nextInt(SYNTAX.length)]);
-        }
-        mutated.writeBytes(record, resumeIndex, record.length - resumeIndex);
-        return mutated.toSlice().copyBytes();
-    }
-
-    /** Decodes records into the same rows, from between bytes that are not part of them. */
-    private static final class Comparison {
-        private final Random random = new Random(1);
-        private final StreamTable table;
-        private final RowDecoder decoder;
-        private final Vector[] vectors;
-
-        Comparison(StreamTable table) {
-            this.table = table;
-            decoder = RowDecoder.create(table);
-            vectors = RandomRows.createVectors(table.columns(), 1 + RecordValues.CAPACITY);
-        }
-
-        String compareDecoders(String record) {
-            return compareDecoders(record.getBytes(StandardCharsets.UTF_8));
-        }
-
-        String compareDecoders(byte[] record) {
-            byte[] padded = new byte[3 + record.length + random.nextInt(2) * 20];
-            Arrays.fill(padded, SYNTAX[random.nextInt(SYNTAX.length)]);
-            System.arraycopy(record, 0, padded, 3, record.length);
-            String failure = decoder.decodeRow(padded, 3, record.length, vectors, 1);
-            assertRow(record, 1, failure);
-            return failure;
-        }
-
-        void compareManyRecords(Supplier<byte[]> recordSource) {
-            List<byte[]> records = Stream.generate(recordSource)
-                    .limit(1 + random.nextInt(RecordValues.CAPACITY))
-                    .toList();
-            ByteWriter bytes = new ByteWriter();
-            records.forEach(record -> bytes.writeBytes(record, 0, record.length));
-            RecordValues values = new RecordValues();
-            values.reset(bytes.toSlice().copyBytes());
-            int offset = 0;
-            for (byte[] record : records) {
-                values.addValue(offset, record.length);
-                offset += record.length;
-            }
-            decoder.decodeRows(values, vectors, 1);
-            for (int i = 0; i < records.size(); i++) {
-                assertRow(records.get(i), 1 + i, decoder.getProblem(i));
-            }
-        }
-
-        private void assertRow(byte[] record, int row, String failure) {
-            List<Object> actual = failure != null
-                    ? List.of()
-                    : Arrays.stream(vectors)
-                            .map(vector -> vector.getObject(row))
-                            .toList();
-            assertThat(actual)
-                    .as(() -> table.columns() + " " + HexFormat.of().formatHex(record) + " "
-                            + ByteSlice.of(record).decodeUtf8() + ": " + failure)
-                    .isEqualTo(decodeWithLibrary(record));
-        }
-
-        private List<Object> decodeWithLibrary(byte[] record) {
-            try {
-                return Arrays.asList(RowFormats.decodeRow(record, table));
-            } catch (IOException _) {
-                return List.of();
-            }
         }
     }
 }

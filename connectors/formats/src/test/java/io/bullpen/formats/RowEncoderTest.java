@@ -128,7 +128,8 @@ class RowEncoderTest {
     void describesRecordsWithAValidSchema() throws IOException {
         for (int seed = 0; seed < 200; seed++) {
             RandomRows rows = new RandomRows(seed);
-            Schema schema = new Schema.Parser().parse(AvroSchemas.formatSchema("1 bar", rows.columns));
+            Schema schema = new Schema.Parser()
+                    .parse(RecordFormat.of(DataFormat.AVRO).formatResultSchema("1 bar", rows.columns));
             BinaryDecoder decoder = DecoderFactory.get()
                     .binaryDecoder(RowFormats.encodeRow(rows.drawRow(), rows.columns, DataFormat.AVRO), null);
             new GenericDatumReader<>(schema).read(null, decoder);

@@ -10,6 +10,8 @@ import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.PathStep;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * records decodes.
  */
 final class CatalogCodec {
-    private static final Json JSON =
-            Json.forStoredData(CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class);
+    private static final Json JSON = Json.forStoredData(
+            CatalogChange.class,
+            DataflowChange.class,
+            LogicalNode.class,
+            Expression.class,
+            ColumnSource.class,
+            PathStep.class);
     private static final String SNAPSHOT_KEY = "snapshot";
     private static final long MIN_SNAPSHOT_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
     private static final long NO_OFFSET = -1;

@@ -54,6 +54,10 @@ public record StreamEntry(
                 .reduce(point.watermarkNanos(), Math::max);
     }
 
+    public StreamEntry withTable(StreamTable newTable) {
+        return new StreamEntry(newTable, timing, topicId, partitionCount, advances, committedSideOutputs, marks);
+    }
+
     StreamEntry withTiming(StreamTiming newTiming) {
         return new StreamEntry(table, newTiming, topicId, partitionCount, advances, committedSideOutputs, marks);
     }

@@ -13,7 +13,6 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from a result record the watermark at which the row becomes final. */
@@ -26,8 +25,7 @@ public final class ResultTimeReader {
     private ResultTimeReader(LogicalPlan plan, DataFormat format, int columnIndex, long offsetNanos) {
         this.columnIndex = columnIndex;
         this.offsetNanos = offsetNanos;
-        decoder = RowDecoder.create(new StreamTable(
-                "results", plan.columns(), columnIndex, 0, "results", format, null, null, null, new TreeMap<>()));
+        decoder = RowDecoder.createForResults(format, plan.columns());
         row = plan.columns().stream().map(column -> new Vector(column.type())).toArray(Vector[]::new);
     }
 

@@ -5,6 +5,7 @@ import io.bullpen.data.Stored;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topic the name of the topic; in the catalog, its full address if it is on another cluster
  * @param maxFutureSkewNanos null if {@code 'max-future-skew'} is {@code 'off'}
- * @param timestampUnitNanos the unit of integer timestamps in JSON, or null for the unit of each column's precision
+ * @param timestampUnitNanos the unit of epochs whose schema states none, or null for the unit of each column's precision
  * @param options the {@code WITH} clause as written, including options that do not affect results
+ * @param sources one for each column; if empty, each column is the field with its name
  */
 public record StreamTable(
         @Stored("name") String name,
@@ -25,9 +27,51 @@ public record StreamTable(
         @Stored("maxFutureSkewNanos") @Nullable Long maxFutureSkewNanos,
         @Stored("timestampUnitNanos") @Nullable Long timestampUnitNanos,
         @Stored("partitioning") @Nullable SourcePartitioning partitioning,
-        @Stored("options") SortedMap<String, String> options)
+        @Stored("options") SortedMap<String, String> options,
+        @Stored(value = "sources", defaultJson = "[]") List<ColumnSource> sources)
         implements Table {
     public static final String PROPERTY_PREFIX = "properties.";
+
+    /** The most elements in an ARRAY column, and so the most rows of one record. */
+    public static final int MAX_ARRAY_LENGTH = 2048;
+
+    public StreamTable {
+        sources = sources.isEmpty() ? ColumnSource.listFields(columns) : sources;
+    }
+
+    /** Creates a table in which each column is the field with its name. */
+    public StreamTable(
+            String name,
+            List<Column> columns,
+            int timeColumnIndex,
+            long latenessNanos,
+            String topic,
+            DataFormat format,
+            @Nullable Long maxFutureSkewNanos,
+            @Nullable Long timestampUnitNanos,
+            @Nullable SourcePartitioning partitioning,
+            SortedMap<String, String> options) {
+        this(
+                name,
+                columns,
+                timeColumnIndex,
+                latenessNanos,
+                topic,
+                format,
+                maxFutureSkewNanos,
+                timestampUnitNanos,
+                partitioning,
+                options,
+                List.of());
+    }
+
+    /** Returns the columns that are fields of the record's value. */
+    public List<Column> listFieldColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(index -> sources.get(index) instanceof ColumnSource.Field)
+                .mapToObj(columns::get)
+                .toList();
+    }
 
     /** Returns the Kafka client properties among the options, which are empty unless the topic is on another cluster. */
     public SortedMap<String, String> listClientProperties() {
@@ -51,6 +95,22 @@ public record StreamTable(
                 maxFutureSkewNanos,
                 timestampUnitNanos,
                 newPartitioning,
-                options);
+                options,
+                sources);
+    }
+
+    public StreamTable withColumns(List<Column> newColumns, List<ColumnSource> newSources) {
+        return new StreamTable(
+                name,
+                newColumns,
+                timeColumnIndex,
+                latenessNanos,
+                topic,
+                format,
+                maxFutureSkewNanos,
+                timestampUnitNanos,
+                partitioning,
+                options,
+                newSources);
     }
 }

@@ -7,10 +7,8 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RowDecoder;
 import io.bullpen.plan.table.DataFormat;
-import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +22,7 @@ final class ResultDecoder {
     private long decodedBytes;
 
     ResultDecoder(List<Column> columns, DataFormat format) {
-        decoder = RowDecoder.create(
-                new StreamTable("", columns, -1, 0, "", format, null, null, null, Collections.emptySortedMap()));
+        decoder = RowDecoder.createForResults(format, columns);
         vectors = columns.stream().map(column -> new Vector(column.type())).toArray(Vector[]::new);
     }
 

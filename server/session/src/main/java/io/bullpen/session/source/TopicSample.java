@@ -37,11 +37,12 @@ public final class TopicSample {
             LogService log, Executor executor, StreamEntry stream, Consumer<String> notices) {
         TopicSample sample = new TopicSample(stream.table());
         return log.listOffsets(stream.table().topic())
+                .thenApply(TopicSample::selectRanges)
                 .thenComposeAsync(
-                        offsets -> TopicScanner.scanRanges(
-                                log, executor, stream, selectRanges(offsets), sample::addRecord),
-                        executor)
-                .thenRun(() -> sample.reportRejections(notices));
+                        ranges -> TopicScanner.scanRanges(log, executor, stream, ranges, sample::addRecord)
+                                .thenRun(() -> sample.reportRejections(notices))
+                                .thenCompose(_ -> ColumnSample.checkColumns(log, executor, stream, ranges, notices)),
+                        executor);
     }
 
     private static List<OffsetRange> selectRanges(List<OffsetRange> offsets) {

@@ -7,7 +7,7 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Column;
-import io.bullpen.formats.AvroSchemas;
+import io.bullpen.formats.RecordFormat;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** {@code DESCRIBE}: one row for each column of a table or a query, then one for each of its properties. */
 public final class ObjectDescription {
@@ -70,7 +71,7 @@ public final class ObjectDescription {
         addProperty("late topic", namespace.getLatePartition(table.name()).topic());
         addProperty(
                 "rejected topic", namespace.getRejectedPartition(table.name()).topic());
-        addAvroSchema(table.format(), table.name(), table.columns());
+        addSchema(table.format(), RecordFormat.of(table.format()).formatSourceSchema(table));
     }
 
     private void addReference(ReferenceEntry entry) {
@@ -103,7 +104,10 @@ public final class ObjectDescription {
             addProperty("output start time", ValueText.formatTimestamp(entry.outputStartNanos()));
         }
         addProperty("sql", entry.sql());
-        addAvroSchema(query.format(), query.name(), query.plan().columns());
+        addSchema(
+                query.format(),
+                RecordFormat.of(query.format())
+                        .formatResultSchema(query.name(), query.plan().columns()));
         addStartPoints(entry);
     }
 
@@ -127,9 +131,9 @@ public final class ObjectDescription {
         options.forEach((name, value) -> rows.add(new Row("option", name, value)));
     }
 
-    private void addAvroSchema(DataFormat format, String name, List<Column> columns) {
-        if (format == DataFormat.AVRO) {
-            addProperty("avro schema", AvroSchemas.formatSchema(name, columns));
+    private void addSchema(DataFormat format, @Nullable String schema) {
+        if (schema != null) {
+            addProperty(StatusViews.formatConstant(format) + " schema", schema);
         }
     }
 

@@ -2,38 +2,42 @@ package io.bullpen.reference.encoding;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.FormatOptions;
+import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.StreamTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DecoderFactory;
+import java.util.Objects;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in Avro's binary encoding. A nullable column is the union {@code ["null", T]}. */
-final class AvroRows {
-    private AvroRows() {}
-
-    static @Nullable Object[] decodeRow(byte[] bytes, List<Column> columns) throws IOException {
-        BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
-        @Nullable Object[] row = new Object[columns.size()];
-        for (int index = 0; index < row.length; index++) {
-            Column column = columns.get(index);
-            if (!column.nullable() || convertBit(decoder.readLong(), column)) {
-                row[index] = readValue(decoder, column, bytes.length);
-            }
-        }
-        if (!decoder.isEnd()) {
-            throw new IOException("the record has bytes after its last column");
-        }
-        return row;
+final class AvroRows implements RowFormat {
+    @Override
+    public Parser createParser(StreamTable table) {
+        String schema = table.options().get(FormatOptions.AVRO_SCHEMA);
+        return schema == null ? bytes -> parsePositionally(bytes, table) : AvroValues.createParser(schema);
     }
 
-    static byte[] encodeRow(@Nullable Object[] row, List<Column> columns) {
+    @Override
+    public List<@Nullable FieldValue> parseResult(byte[] bytes, List<Column> columns) throws IOException {
+        AvroValues input = new AvroValues(bytes);
+        List<@Nullable FieldValue> values = new ArrayList<>();
+        for (Column column : columns) {
+            values.add(input.readColumn(column, getUnitNanos(column.type())));
+        }
+        input.checkEnd();
+        return values;
+    }
+
+    @Override
+    public byte[] encodeResult(@Nullable Object[] row, List<Column> columns) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Encoder encoder = EncoderFactory.get().directBinaryEncoder(bytes, null);
         try {
@@ -55,23 +59,24 @@ final class AvroRows {
         return bytes.toByteArray();
     }
 
-    private static Object readValue(BinaryDecoder decoder, Column column, int recordLength) throws IOException {
-        SqlType type = column.type();
-        return switch (type.kind()) {
-            case BOOLEAN -> convertBit(readFixed(decoder, 1)[0], column);
-            case INT -> ColumnValues.convertNumber(BigDecimal.valueOf(decoder.readLong()), column);
-            case BIGINT, INTERVAL -> decoder.readLong();
-            case DOUBLE -> ColumnValues.convertDouble(decoder.readDouble(), column);
-            case DECIMAL -> {
-                byte[] unscaled = readBytes(decoder, column, recordLength);
-                ColumnValues.checkValue(unscaled.length > 0, column);
-                yield ColumnValues.convertNumber(createDecimal(new BigInteger(unscaled), type.scale()), column);
+    private static FieldValue parsePositionally(byte[] bytes, StreamTable table) throws IOException {
+        AvroValues input = new AvroValues(bytes);
+        List<FieldValue.Member> members = new ArrayList<>();
+        for (int index = 0; index < table.columns().size(); index++) {
+            if (table.sources().get(index) instanceof ColumnSource.Field(List<PathStep> path)) {
+                Column column = table.columns().get(index);
+                FieldValue value = input.readColumn(column, getUnitNanos(column.type(), table));
+                if (table.timestampUnitNanos() == null
+                        && value instanceof FieldValue.Time(BigDecimal nanos)
+                        && nanos.signum() > 0
+                        && ColumnValues.isUnitError(nanos.longValue(), 1970)) {
+                    throw new IOException("column \"%s\" is in 1970".formatted(column.name()));
+                }
+                members.add(new FieldValue.Member(((PathStep.Member) path.getFirst()).name(), value));
             }
-            case VARCHAR -> ColumnValues.decodeUtf8(readBytes(decoder, column, recordLength));
-            case TIMESTAMP ->
-                ColumnValues.convertTimestamp(
-                        ColumnValues.convertEpoch(decoder.readLong(), getUnitNanos(type)), column);
-        };
+        }
+        input.checkEnd();
+        return new FieldValue.Struct(members, false);
     }
 
     private static void writeValue(Encoder encoder, Object value, SqlType type) throws IOException {
@@ -86,29 +91,8 @@ final class AvroRows {
         }
     }
 
-    /** A decimal that is created from a long takes a third of the memory. */
-    private static BigDecimal createDecimal(BigInteger unscaled, int scale) {
-        return unscaled.bitLength() < Long.SIZE
-                ? BigDecimal.valueOf(unscaled.longValue(), scale)
-                : new BigDecimal(unscaled, scale);
-    }
-
-    /** Checks the length first, so that a corrupt record cannot cause a large allocation. */
-    private static byte[] readBytes(BinaryDecoder decoder, Column column, int recordLength) throws IOException {
-        long length = decoder.readLong();
-        ColumnValues.checkValue(length >= 0 && length <= recordLength, column);
-        return readFixed(decoder, (int) length);
-    }
-
-    private static byte[] readFixed(BinaryDecoder decoder, int length) throws IOException {
-        byte[] bytes = new byte[length];
-        decoder.readFixed(bytes);
-        return bytes;
-    }
-
-    private static boolean convertBit(long bit, Column column) throws IOException {
-        ColumnValues.checkValue(bit == 0 || bit == 1, column);
-        return bit == 1;
+    static long getUnitNanos(SqlType type, StreamTable table) {
+        return Objects.requireNonNullElse(table.timestampUnitNanos(), getUnitNanos(type));
     }
 
     static long getUnitNanos(SqlType type) {

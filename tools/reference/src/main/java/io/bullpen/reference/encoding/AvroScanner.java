@@ -3,9 +3,12 @@ package io.bullpen.reference.encoding;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.FormatOptions;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.expression.TextHash;
 import io.bullpen.reference.expression.TimeValues;
+import java.time.Duration;
 import java.util.Arrays;
 
 /**
@@ -13,7 +16,9 @@ import java.util.Arrays;
  * {@link AvroRows} certainly accepts, and leaves unusual values, such as non-ASCII text, to that class.
  */
 public final class AvroScanner {
-    /** The years 1970 to 2255. */
+    /** The years 1971 to 2255. */
+    private static final long MIN_TIME_NANOS = Duration.ofDays(365).toNanos();
+
     private static final long MAX_TIME_NANOS = 9_000_000_000_000_000_000L;
 
     private final Column[] columns;
@@ -22,6 +27,7 @@ public final class AvroScanner {
     /** For a TIMESTAMP or a DECIMAL, the exclusive limit of the encoded integer's magnitude. */
     private final long[] limits;
 
+    private final long[] unitNanos;
     private final long[] columnHashes;
     private byte[] bytes = {};
     private int position;
@@ -32,12 +38,22 @@ public final class AvroScanner {
         columns = table.columns().toArray(Column[]::new);
         timeColumnIndex = table.timeColumnIndex();
         columnHashes = new long[columns.length];
+        unitNanos = Arrays.stream(columns)
+                .mapToLong(column -> AvroRows.getUnitNanos(column.type(), table))
+                .toArray();
         limits = Arrays.stream(columns)
                 .map(Column::type)
                 .mapToLong(type -> type.kind() == TypeKind.TIMESTAMP
-                        ? MAX_TIME_NANOS / AvroRows.getUnitNanos(type)
+                        ? MAX_TIME_NANOS / AvroRows.getUnitNanos(type, table)
                         : Math.powExact(10L, Math.clamp(type.precision(), 0, 18)))
                 .toArray();
+    }
+
+    /** Returns true if the records of {@code table} consist of its columns, in order. */
+    public static boolean canScan(StreamTable table) {
+        return table.format() == DataFormat.AVRO
+                && !table.options().containsKey(FormatOptions.AVRO_SCHEMA)
+                && table.listFieldColumns().equals(table.columns());
     }
 
     /** Returns true if {@code length} bytes at {@code offset} are certainly a valid row with an event time. */
@@ -57,7 +73,7 @@ public final class AvroScanner {
 
     public long getTimeNanos() {
         SqlType type = columns[timeColumnIndex].type();
-        long nanos = columnHashes[timeColumnIndex] * AvroRows.getUnitNanos(type);
+        long nanos = columnHashes[timeColumnIndex] * unitNanos[timeColumnIndex];
         return type.precision() > 0 && type.precision() % 3 == 0
                 ? nanos
                 : (Long) TimeValues.truncateToPrecision(nanos, type.precision());
@@ -73,7 +89,7 @@ public final class AvroScanner {
             case BOOLEAN -> checkRange(readByte(), 0, 2);
             case INT -> checkRange(readVarint(), Integer.MIN_VALUE, Integer.MAX_VALUE);
             case BIGINT, INTERVAL -> readVarint();
-            case TIMESTAMP -> checkRange(readVarint(), 0, limits[index]);
+            case TIMESTAMP -> checkRange(readVarint(), MIN_TIME_NANOS / unitNanos[index], limits[index]);
             case DECIMAL ->
                 checkRange(
                         readBigEndian(checkRange(readVarint(), 1, Long.BYTES + 1)), 1 - limits[index], limits[index]);

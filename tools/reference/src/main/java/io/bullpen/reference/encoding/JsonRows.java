@@ -7,48 +7,40 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.expression.TimeValues;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.time.Duration;
-import java.util.HashMap;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Rows as JSON objects. */
-final class JsonRows {
+final class JsonRows implements RowFormat {
     private static final JsonFactory FACTORY = new JsonFactory();
-    private static final int MAX_DIGIT_COUNT = FACTORY.streamReadConstraints().getMaxNumberLength();
     private static final String BYTE_ORDER_MARK = "\uFEFF";
-    private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?");
-    private static final long END_OF_1970_NANOS = Duration.ofDays(365).toNanos();
 
-    private record Field(JsonToken token, String text) {
-        boolean isNumber() {
-            return token.isNumeric() || (NUMBER.matcher(text).matches() && fitsDigitLimit(text));
-        }
+    @Override
+    public Parser createParser(StreamTable table) {
+        return JsonRows::parseRecord;
     }
 
-    private JsonRows() {}
+    @Override
+    public byte[] encodeResult(@Nullable Object[] row, List<Column> columns) {
+        return formatRow(row, columns).getBytes(StandardCharsets.UTF_8);
+    }
 
-    static @Nullable Object[] decodeRow(byte[] bytes, StreamTable table) throws IOException {
-        String text = ColumnValues.decodeUtf8(bytes);
-        Map<String, Field> fields = parseFields(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
-        @Nullable Object[] row = new Object[table.columns().size()];
-        for (int index = 0; index < row.length; index++) {
-            Column column = table.columns().get(index);
-            Field field = fields.get(foldAsciiCase(column.name()));
-            if (field == null || field.token() == JsonToken.VALUE_NULL) {
-                ColumnValues.checkValue(column.nullable(), column);
-            } else {
-                row[index] = convertField(field, column, table.timestampUnitNanos());
-            }
+    @Override
+    public List<@Nullable FieldValue> parseResult(byte[] bytes, List<Column> columns) throws IOException {
+        FieldValue object = parseRecord(bytes);
+        List<@Nullable FieldValue> values = new ArrayList<>();
+        for (Column column : columns) {
+            values.add(SourceDecoder.findMember(object, new PathStep.Member(column.name(), true)));
         }
-        return row;
+        return values;
     }
 
     static String formatRow(@Nullable Object[] row, List<Column> columns) {
@@ -83,91 +75,62 @@ final class JsonRows {
         return quoted.append('"').toString();
     }
 
-    private static Map<String, Field> parseFields(String text) throws IOException {
-        Map<String, Field> fields = new HashMap<>();
-        try (JsonParser parser = FACTORY.createParser(text)) {
-            if (parser.nextToken() != JsonToken.START_OBJECT) {
-                throw new IOException("the record is not a JSON object");
+    private static FieldValue parseRecord(byte[] bytes) throws IOException {
+        String text = ColumnValues.decodeUtf8(bytes);
+        try (JsonParser parser = FACTORY.createParser(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text)) {
+            FieldValue value = parser.nextToken() == null ? null : parseValue(parser, 0);
+            if (value == null || parser.nextToken() != null) {
+                throw new IOException("the record is not one JSON object or array");
             }
-            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-                fields.put(foldAsciiCase(name), new Field(parser.nextToken(), parser.getText()));
-                skipValue(parser);
-            }
-            if (parser.nextToken() != null) {
-                throw new IOException("the record has text after its JSON object");
-            }
+            return value;
         }
-        return fields;
+    }
+
+    private static @Nullable FieldValue parseValue(JsonParser parser, int depth) throws IOException {
+        if (depth > PathStep.MAX_COUNT) {
+            skipValue(parser);
+            return new FieldValue.Invalid();
+        }
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                List<FieldValue.Member> members = new ArrayList<>();
+                for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                    parser.nextToken();
+                    members.add(new FieldValue.Member(name, parseValue(parser, depth + 1)));
+                }
+                yield new FieldValue.Struct(members, false);
+            }
+            case START_ARRAY -> {
+                List<@Nullable FieldValue> elements = new ArrayList<>();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    elements.add(parseValue(parser, depth + 1));
+                }
+                yield new FieldValue.Sequence(elements);
+            }
+            case VALUE_STRING ->
+                parser.getText().codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)
+                        ? new FieldValue.Invalid()
+                        : new FieldValue.Text(parser.getText());
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+                skipValue(parser);
+                yield new FieldValue.Numeral(parser.getText());
+            }
+            case VALUE_TRUE, VALUE_FALSE -> new FieldValue.Flag(parser.getBooleanValue());
+            default -> null;
+        };
     }
 
     /** Checks every number in the current value, because Jackson's own length limit misses a digit in some forms. */
     private static void skipValue(JsonParser parser) throws IOException {
         int depth = 0;
         for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
-            if (token.isNumeric() && parser.getTextLength() > MAX_DIGIT_COUNT && !fitsDigitLimit(parser.getText())) {
-                throw new IOException("a number has more than " + MAX_DIGIT_COUNT + " digits");
+            if (token.isNumeric() && !ColumnValues.fitsDigitLimit(parser.getText())) {
+                throw new IOException("a number has more than " + ColumnValues.MAX_DIGIT_COUNT + " digits");
             }
             depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
             if (depth == 0) {
                 return;
             }
         }
-    }
-
-    private static boolean fitsDigitLimit(String number) {
-        return number.chars().filter(Character::isDigit).count() <= MAX_DIGIT_COUNT;
-    }
-
-    private static Object convertField(Field field, Column column, @Nullable Long unitNanos) throws IOException {
-        String text = field.text();
-        ColumnValues.checkValue(hasForm(field, column.type().kind()), column);
-        try {
-            return switch (column.type().kind()) {
-                case BOOLEAN -> Boolean.valueOf(text);
-                case VARCHAR -> text;
-                case INT, BIGINT, DECIMAL, INTERVAL -> ColumnValues.convertNumber(new BigDecimal(text), column);
-                case DOUBLE -> ColumnValues.convertDouble(Double.parseDouble(text), column);
-                case TIMESTAMP ->
-                    ColumnValues.convertTimestamp(
-                            field.isNumber() ? parseEpoch(text, column, unitNanos) : TimeValues.parseTimestamp(text),
-                            column);
-            };
-        } catch (NumberFormatException failure) {
-            throw new IOException("the exponent of %s is out of range".formatted(text), failure);
-        }
-    }
-
-    private static boolean hasForm(Field field, TypeKind kind) {
-        return switch (kind) {
-            case BOOLEAN -> field.token().isBoolean();
-            case VARCHAR ->
-                field.token() == JsonToken.VALUE_STRING
-                        && field.text()
-                                .codePoints()
-                                .noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
-            case INT, BIGINT, DECIMAL, DOUBLE, INTERVAL -> field.isNumber();
-            case TIMESTAMP -> field.token() == JsonToken.VALUE_STRING || field.isNumber();
-        };
-    }
-
-    private static @Nullable Long parseEpoch(String text, Column column, @Nullable Long unitNanos) throws IOException {
-        long epoch = (Long)
-                ColumnValues.convertNumber(new BigDecimal(text), new Column(column.name(), SqlType.BIGINT, false));
-        if (unitNanos != null) {
-            return ColumnValues.convertEpoch(epoch, unitNanos);
-        }
-        Long nanos = ColumnValues.convertEpoch(
-                epoch, Math.powExact(10L, 9 - column.type().precision()));
-        return nanos != null && nanos >= 0 && nanos < END_OF_1970_NANOS ? null : nanos;
-    }
-
-    private static String foldAsciiCase(String name) {
-        char[] characters = name.toCharArray();
-        for (int index = 0; index < characters.length; index++) {
-            if (characters[index] <= 'Z') {
-                characters[index] = Character.toLowerCase(characters[index]);
-            }
-        }
-        return new String(characters);
     }
 }

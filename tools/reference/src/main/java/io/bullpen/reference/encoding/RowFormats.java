@@ -1,14 +1,11 @@
 package io.bullpen.reference.encoding;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.Column;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.execution.KeyedNode;
-import io.bullpen.reference.expression.TimeValues;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -17,29 +14,13 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes source records and encodes result records. */
+/** Encodes and describes result records. */
 public final class RowFormats {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
 
     private RowFormats() {}
 
-    /**
-     * Decodes a source record.
-     *
-     * @throws IOException if {@code bytes} is malformed, or violates a column's type or {@code NOT NULL}
-     */
-    public static @Nullable Object[] decodeRow(byte[] bytes, StreamTable table) throws IOException {
-        return switch (table.format()) {
-            case JSON -> JsonRows.decodeRow(bytes, table);
-            case AVRO -> AvroRows.decodeRow(bytes, table.columns());
-        };
-    }
-
     public static byte[] encodeRow(@Nullable Object[] row, List<Column> columns, DataFormat format) {
-        return switch (format) {
-            case JSON -> formatJson(row, columns).getBytes(StandardCharsets.UTF_8);
-            case AVRO -> AvroRows.encodeRow(row, columns);
-        };
+        return RowFormat.of(format).encodeResult(row, columns);
     }
 
     public static String formatJson(@Nullable Object[] row, List<Column> columns) {
@@ -53,7 +34,7 @@ public final class RowFormats {
         }
         String hex = "0x" + HexFormat.of().formatHex(bytes);
         try {
-            return formatJson(AvroRows.decodeRow(bytes, columns), columns) + " (" + hex + ")";
+            return formatJson(decodeResult(bytes, columns, format), columns) + " (" + hex + ")";
         } catch (IOException _) {
             return hex;
         }
@@ -67,13 +48,8 @@ public final class RowFormats {
             return null;
         }
         try {
-            return switch (format) {
-                case JSON ->
-                    TimeValues.parseTimestamp(MAPPER.readTree(bytes)
-                            .path(columns.get(index).name())
-                            .asText());
-                case AVRO -> (Long) AvroRows.decodeRow(bytes, columns)[index];
-            };
+            return (Long) ColumnValues.convertValue(
+                    RowFormat.of(format).parseResult(bytes, columns).get(index), columns.get(index), null);
         } catch (IOException _) {
             return null;
         }
@@ -83,6 +59,16 @@ public final class RowFormats {
     public static Function<List<@Nullable Object>, @Nullable String> createKeyFormatter(LogicalPlan plan) {
         List<KeyedNode> keyedNodes = KeyedNode.listNodes(plan);
         return key -> key.isEmpty() ? null : formatKey(key, keyedNodes.getLast().keys());
+    }
+
+    private static @Nullable Object[] decodeResult(byte[] bytes, List<Column> columns, DataFormat format)
+            throws IOException {
+        List<@Nullable FieldValue> values = RowFormat.of(format).parseResult(bytes, columns);
+        @Nullable Object[] row = new Object[columns.size()];
+        for (int index = 0; index < row.length; index++) {
+            row[index] = ColumnValues.convertValue(values.get(index), columns.get(index), null);
+        }
+        return row;
     }
 
     private static String formatKey(List<@Nullable Object> key, List<Expression> expressions) {

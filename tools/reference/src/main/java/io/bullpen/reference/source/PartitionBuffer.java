@@ -1,11 +1,10 @@
 package io.bullpen.reference.source;
 
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.AvroScanner;
-import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.reference.encoding.SourceDecoder;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.store.CommittedRecord;
@@ -32,6 +31,7 @@ final class PartitionBuffer {
     private final long endOffset;
     private final SourceSelector selector;
     private final PartitionClassifier classifier;
+    private final SourceDecoder sourceDecoder;
     private final List<EventRow> rows = new ArrayList<>();
     private final List<RecordOutcome.Excluded> excludedRecords = new ArrayList<>();
 
@@ -46,7 +46,8 @@ final class PartitionBuffer {
         table = source.table();
         endOffset = source.ranges().get(partition).end();
         classifier = new PartitionClassifier(table, partition, source.advances());
-        skipsRecords = table.format() == DataFormat.AVRO && !selector.equals(SourceSelector.ALL_ROWS);
+        sourceDecoder = new SourceDecoder(table);
+        skipsRecords = AvroScanner.canScan(table) && !selector.equals(SourceSelector.ALL_ROWS);
     }
 
     long getWatermarkNanos() {
@@ -122,8 +123,9 @@ final class PartitionBuffer {
     private EventRow decodeScannedRow(RecordCursor record, long timeNanos) {
         try {
             @Nullable
-            Object[] values = RowFormats.decodeRow(
-                    Objects.requireNonNull(record.getValue()).copyBytes(), table);
+            Object[] values = sourceDecoder
+                    .decodeRows(Objects.requireNonNull(record.getValue()).copyBytes())
+                    .getFirst();
             return EventRow.ofSource(timeNanos, partition, record.getOffset(), values);
         } catch (IOException failure) {
             throw new UncheckedIOException(

@@ -3,7 +3,7 @@ package io.bullpen.reference.source;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
-import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.reference.encoding.SourceDecoder;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.expression.TimeValues;
 import io.bullpen.reference.source.RecordOutcome.Reason;
@@ -26,6 +26,7 @@ public final class PartitionClassifier {
     private static final int KAFKA_MURMUR2_SEED = 0x9747b28c;
 
     private final StreamTable table;
+    private final SourceDecoder decoder;
     private final int partition;
     private final Queue<SourcePoint> advances = new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
     private long watermarkNanos = Long.MIN_VALUE;
@@ -33,6 +34,7 @@ public final class PartitionClassifier {
     /** {@code advances} may include those of other partitions. */
     public PartitionClassifier(StreamTable table, int partition, List<SourcePoint> advances) {
         this.table = table;
+        decoder = new SourceDecoder(table);
         this.partition = partition;
         advances.stream().filter(point -> point.partition() == partition).forEach(this.advances::add);
     }
@@ -57,7 +59,7 @@ public final class PartitionClassifier {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }
         try {
-            return classifyRow(record, RowFormats.decodeRow(record.value(), table));
+            return classifyRow(record, decoder.decodeRows(record.value()).getFirst());
         } catch (IOException _) {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }

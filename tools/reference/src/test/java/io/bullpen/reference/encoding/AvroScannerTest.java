@@ -27,18 +27,22 @@ class AvroScannerTest {
 
     @Test
     void acceptsOnlyValidRowsAndDistinguishesTheirValues() throws IOException {
-        @Nullable Object[] row = {true, 2_000_000_000L, null, 1.5, new BigDecimal("99.99"), "AB", 1_230_000_000L};
+        @Nullable
+        Object[] row = {true, 2_000_000_000L, null, 1.5, new BigDecimal("99.99"), "AB", 1_799_379_601_230_000_000L};
         AvroScanner scanner = new AvroScanner(TABLE);
         SplittableRandom random = new SplittableRandom(1);
         Map<List<Long>, String> valuesByHash = new HashMap<>();
         int acceptedCount = 0;
         for (int attempt = 0; attempt < 30_000; attempt++) {
-            byte[] bytes = AvroRows.encodeRow(row, TABLE.columns());
+            byte[] bytes = new AvroRows().encodeResult(row, TABLE.columns());
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             int length = bytes.length - (attempt % 10 == 0 ? 1 : 0);
             if (scanner.scanRecord(bytes, 0, length)) {
                 acceptedCount++;
-                @Nullable Object[] decoded = AvroRows.decodeRow(Arrays.copyOf(bytes, length), TABLE.columns());
+                @Nullable
+                Object[] decoded = new SourceDecoder(TABLE)
+                        .decodeRows(Arrays.copyOf(bytes, length))
+                        .getFirst();
                 assertThat(scanner.getTimeNanos()).isEqualTo(decoded[TABLE.timeColumnIndex()]);
                 for (int index = 0; index < decoded.length; index++) {
                     String text = String.valueOf(decoded[index]);

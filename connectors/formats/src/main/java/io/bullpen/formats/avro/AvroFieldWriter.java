@@ -1,12 +1,13 @@
-package io.bullpen.formats;
+package io.bullpen.formats.avro;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
+import io.bullpen.formats.FieldWriter;
 
 /** Writes a column in Avro's binary encoding. */
-final class AvroFieldWriter extends FieldWriter {
+public final class AvroFieldWriter extends FieldWriter {
     private static final String NULL_BRANCH = "\0";
     private static final byte VALUE_BRANCH = 2;
 
@@ -18,33 +19,33 @@ final class AvroFieldWriter extends FieldWriter {
     }
 
     @Override
-    int getMaxValueBytes() {
+    protected int getMaxValueBytes() {
         return type.kind() == TypeKind.DECIMAL ? 1 + 2 * Long.BYTES : ByteWriter.MAX_VARINT_BYTES;
     }
 
     @Override
-    int getMaxExpansion() {
+    protected int getMaxExpansion() {
         return 1;
     }
 
     @Override
-    int putBoolean(byte[] target, int index, int row) {
+    public int putBoolean(byte[] target, int index, int row) {
         return putBytes(target, index, words[row], 1);
     }
 
     @Override
-    int putInteger(byte[] target, int index, int row) {
+    public int putInteger(byte[] target, int index, int row) {
         return ByteWriter.putPaddedVarint(target, index, words[row]);
     }
 
     @Override
-    int putDouble(byte[] target, int index, int row) {
+    public int putDouble(byte[] target, int index, int row) {
         return putBytes(target, index, words[row], Double.BYTES);
     }
 
     /** Writes the shortest big-endian two's-complement form, after its length. */
     @Override
-    int putDecimal(byte[] target, int index, int row) {
+    public int putDecimal(byte[] target, int index, int row) {
         long word = words[row];
         int length = countSignificantBytes(word);
         return length == Long.BYTES
@@ -53,18 +54,18 @@ final class AvroFieldWriter extends FieldWriter {
     }
 
     @Override
-    int putWideDecimal(byte[] target, int index, int row) {
+    protected int putWideDecimal(byte[] target, int index, int row) {
         int lowStart = putLeadingWord(target, index, column.getHighWord(row), Long.BYTES);
         return putBytes(target, lowStart, Long.reverseBytes(words[row]), Long.BYTES);
     }
 
     @Override
-    int putTimestamp(byte[] target, int index, int row) {
+    public int putTimestamp(byte[] target, int index, int row) {
         return ByteWriter.putPaddedVarint(target, index, toEpoch(words[row]));
     }
 
     @Override
-    int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
+    protected int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
         int length = dictionary.getLength(code);
         int start = ByteWriter.putVarint(target, index, length);
         System.arraycopy(dictionary.getBytes(), dictionary.getOffset(code), target, start, length);
@@ -72,12 +73,12 @@ final class AvroFieldWriter extends FieldWriter {
     }
 
     @Override
-    long packString(long firstWord, int length) {
+    protected long packString(long firstWord, int length) {
         return packBytes((firstWord << Byte.SIZE) | (2L * length), length + 1);
     }
 
     @Override
-    int putPrefix(byte[] target, int index) {
+    public int putPrefix(byte[] target, int index) {
         target[index] = VALUE_BRANCH;
         return index + 1;
     }

@@ -1,10 +1,10 @@
-package io.bullpen.formats;
+package io.bullpen.formats.json;
 
 import io.bullpen.data.ByteReader;
 import java.util.Arrays;
 
 /**
- * The bytes that last led from one JSON value to the next, such as {@code , "price": }, and the column they named.
+ * The bytes that last led from one JSON value to the next, such as {@code , "price": }, and the name in them.
  * Producers repeat their layout, so one comparison usually replaces tokenizing and looking up a name.
  */
 final class MemberPrediction {
@@ -13,7 +13,8 @@ final class MemberPrediction {
 
     private final byte[] bytes = new byte[MAX_LENGTH];
     private int length;
-    private int columnIndex;
+    private int nameCode;
+    private long nameHash;
     private long firstMask;
     private long secondMask;
 
@@ -21,8 +22,14 @@ final class MemberPrediction {
         return length;
     }
 
-    int getColumnIndex() {
-        return columnIndex;
+    /** Returns the code of the name in lower case, which is negative unless a member is selected by it. */
+    int getNameCode() {
+        return nameCode;
+    }
+
+    /** Returns the hash of the name as written. */
+    long getNameHash() {
+        return nameHash;
     }
 
     boolean matchesInput(byte[] source, int index, int end) {
@@ -37,8 +44,9 @@ final class MemberPrediction {
         return ((first & firstMask) | (second & secondMask)) == 0;
     }
 
-    void recordMember(byte[] source, int start, int end, int namedColumnIndex) {
-        columnIndex = namedColumnIndex;
+    void recordMember(byte[] source, int start, int end, int newNameCode, long newNameHash) {
+        nameCode = newNameCode;
+        nameHash = newNameHash;
         length = end - start <= MAX_LENGTH ? end - start : 0;
         System.arraycopy(source, start, bytes, 0, length);
         firstMask = createMask(length);

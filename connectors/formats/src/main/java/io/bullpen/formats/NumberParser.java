@@ -3,12 +3,11 @@ package io.bullpen.formats;
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.Decimals;
-import io.bullpen.data.Vector;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 
-/** A reusable JSON number. With at most 19 digits, it is converted from its significand and exponent alone. */
-final class JsonNumber {
+/** Parses numbers in JSON's syntax. One with at most 19 digits is converted from its significand and exponent alone. */
+public final class NumberParser {
     private static final int MAX_DIGITS = 1000;
     private static final int MAX_COMPACT_EXPONENT_DIGITS = 4;
     private static final long MAX_EXACT_SIGNIFICAND = 1L << Double.PRECISION;
@@ -26,7 +25,7 @@ final class JsonNumber {
     private long accumulator;
 
     /** Parses the number at {@code first}. Returns the index after it, or -1 if no valid number starts there. */
-    int parsePrefix(byte[] source, int first, int limit) {
+    public int parsePrefix(byte[] source, int first, int limit) {
         start = first;
         negative = first < limit && source[first] == '-';
         int integerStart = negative ? first + 1 : first;
@@ -55,10 +54,35 @@ final class JsonNumber {
         return digitCount <= MAX_DIGITS ? end : -1;
     }
 
+    /** Returns true if {@link #getUnscaled} and {@link #getScale} describe the number. */
+    boolean isCompact() {
+        return compact;
+    }
+
+    long getUnscaled() {
+        return negative ? -significand : significand;
+    }
+
+    int getScale() {
+        return -exponent;
+    }
+
+    /** Returns true if {@link #toDouble(long, int)} has exact operands, so that its one operation rounds correctly. */
+    static boolean isExactDouble(long unscaled, int scale) {
+        return unscaled >= -MAX_EXACT_SIGNIFICAND
+                && unscaled <= MAX_EXACT_SIGNIFICAND
+                && Math.abs((long) scale) <= Decimals.MAX_WORD_DIGITS;
+    }
+
+    static double toDouble(long unscaled, int scale) {
+        double power = (double) Decimals.getPowerOfTen(Math.abs(scale));
+        return scale > 0 ? (double) unscaled / power : (double) unscaled * power;
+    }
+
     /** Returns the value, which must be an integer that fits a word. {@code source} is the array that was parsed. */
     long toLong(byte[] source) throws InvalidRecordException {
         if (compact && exponent == 0) {
-            return negative ? -significand : significand;
+            return getUnscaled();
         }
         try {
             return toBigDecimal(source).longValueExact();
@@ -68,30 +92,13 @@ final class JsonNumber {
     }
 
     double toDouble(byte[] source) {
-        if (compact && significand <= MAX_EXACT_SIGNIFICAND && Math.abs(exponent) <= Decimals.MAX_WORD_DIGITS) {
-            // Both operands are exact, so one operation rounds correctly.
-            double power = (double) Decimals.getPowerOfTen(Math.abs(exponent));
-            double value = (double) (negative ? -significand : significand);
-            return exponent < 0 ? value / power : value * power;
+        if (compact && isExactDouble(significand, exponent)) {
+            return toDouble(getUnscaled(), getScale());
         }
         return NumberInput.parseDouble(copyCharacters(source), 0, end - start, true);
     }
 
-    void storeDecimal(byte[] source, ColumnDomain domain, Vector target, int row) throws InvalidRecordException {
-        int shift = exponent + target.getType().scale();
-        if (compact && Math.abs(shift) <= Decimals.MAX_WORD_DIGITS) {
-            long power = Decimals.getPowerOfTen(Math.abs(shift));
-            long value = negative ? -significand : significand;
-            long unscaled = shift < 0 ? Decimals.divideHalfUp(value, power) : value * power;
-            if (shift < 0 || Math.multiplyHigh(value, power) == unscaled >> 63) {
-                target.setWide(row, unscaled >> 63, domain.checkRange(unscaled));
-                return;
-            }
-        }
-        ColumnDomain.storeDecimal(toBigDecimal(source), target, row);
-    }
-
-    private BigDecimal toBigDecimal(byte[] source) throws InvalidRecordException {
+    BigDecimal toBigDecimal(byte[] source) throws InvalidRecordException {
         try {
             return new BigDecimal(copyCharacters(source), 0, end - start);
         } catch (NumberFormatException _) {

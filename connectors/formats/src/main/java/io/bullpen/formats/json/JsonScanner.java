@@ -1,8 +1,11 @@
-package io.bullpen.formats;
+package io.bullpen.formats.json;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.NumberParser;
+import io.bullpen.formats.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -25,9 +28,9 @@ final class JsonScanner {
         ARRAY
     }
 
-    final JsonNumber number = new JsonNumber();
+    final NumberParser number = new NumberParser();
     private final ByteWriter unescaped = new ByteWriter();
-    private final Token[] containers = new Token[MAX_DEPTH - 1];
+    private final Token[] containers = new Token[MAX_DEPTH];
     private byte[] source = {};
     private int recordStart;
     private int index;
@@ -59,8 +62,8 @@ final class JsonScanner {
         return index;
     }
 
-    void skipBytes(int byteCount) {
-        index += byteCount;
+    void setIndex(int newIndex) {
+        index = newIndex;
     }
 
     /** Returns the array that holds the current number, or the current string without its escapes. */
@@ -76,10 +79,12 @@ final class JsonScanner {
         return textEnd;
     }
 
-    /** Returns true if {@code token} is a number, quoted or not, and makes it the current {@link #number}. */
-    boolean tryNumber(Token token) {
-        return token == Token.NUMBER
-                || (token == Token.STRING && number.parsePrefix(getTextBytes(), textStart, textEnd) == textEnd);
+    byte[] getSource() {
+        return source;
+    }
+
+    int getEnd() {
+        return end;
     }
 
     /** Reads up to the next value of an object and makes its name the current text. Returns false at the object's end. */
@@ -99,13 +104,18 @@ final class JsonScanner {
         return true;
     }
 
-    /** Reads the value of a member of the record. Validates and skips the contents of an object or array. */
-    Token readValue() throws InvalidRecordException {
+    /** Reads a value inside {@code depth} containers. Validates and skips the contents of an object or array. */
+    Token readValue(int depth) throws InvalidRecordException {
         Token token = readToken();
         if (isContainer(token)) {
-            skipContainer(token);
+            skipContainer(token, MAX_DEPTH - depth);
         }
         return token;
+    }
+
+    /** Reads up to the next value of an array. Returns false at the array's end. */
+    boolean findElement(boolean firstElement) throws InvalidRecordException {
+        return openElement(firstElement, '[', ']');
     }
 
     private static boolean isContainer(Token token) {
@@ -149,16 +159,16 @@ final class JsonScanner {
     }
 
     /** Uses an explicit stack, because recursion to the depth limit can overflow the thread's. */
-    private void skipContainer(Token outermost) throws InvalidRecordException {
+    private void skipContainer(Token outermost, int maxDepth) throws InvalidRecordException {
         containers[0] = outermost;
         boolean first = true;
         int top = 0;
         while (top >= 0) {
-            if (containers[top] == Token.OBJECT ? readMemberName(first) : openElement(first, '[', ']')) {
+            if (containers[top] == Token.OBJECT ? readMemberName(first) : findElement(first)) {
                 Token token = readToken();
                 first = isContainer(token);
                 if (first) {
-                    if (++top == containers.length) {
+                    if (++top == maxDepth) {
                         throw createSyntaxError("at most " + MAX_DEPTH + " levels of nesting");
                     }
                     containers[top] = token;
@@ -275,7 +285,7 @@ final class JsonScanner {
     }
 
     /** Skips whitespace and returns the next byte. */
-    private int peekToken() {
+    int peekToken() {
         int next = peekByte();
         while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
             index++;

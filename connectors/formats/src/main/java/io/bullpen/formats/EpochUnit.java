@@ -1,0 +1,133 @@
+package io.bullpen.formats;
+
+import io.bullpen.data.Decimals;
+import io.bullpen.data.SqlType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+
+/**
+ * Converts the numbers that count one unit since 1970 to the words of a TIMESTAMP type. A unit that nobody declared is
+ * an assumption, and a time shortly after the epoch shows that the producer counts a larger one.
+ */
+public final class EpochUnit {
+    public static final long NANOS_PER_SECOND = 1_000_000_000;
+    public static final long NANOS_PER_DAY = Duration.ofDays(1).toNanos();
+
+    private static final long FIRST_SECOND =
+            Instant.parse("1678-01-01T00:00:00Z").getEpochSecond();
+    private static final long END_SECOND = Instant.parse("2262-01-01T00:00:00Z").getEpochSecond();
+    private static final long END_OF_1970_NANOS = 365 * NANOS_PER_DAY;
+    private static final long END_OF_1979_NANOS = 3652 * NANOS_PER_DAY;
+    /** Without a declared unit, a fractional number with at most this many integer digits counts seconds. */
+    private static final int MAX_SECOND_DIGITS = 10;
+
+    private final SqlType type;
+    private final long unitNanos;
+    private final long resolutionNanos;
+    private final long minEpoch;
+    private final long maxEpoch;
+    /** The times from 0 to below this one are unit errors. It is 0 if the unit is declared. */
+    private final long firstPlausibleNanos;
+
+    private EpochUnit(SqlType type, long unitNanos, long firstPlausibleNanos) {
+        this.type = type;
+        this.unitNanos = unitNanos;
+        this.firstPlausibleNanos = firstPlausibleNanos;
+        resolutionNanos = ColumnDomain.getResolutionNanos(type);
+        minEpoch = Math.ceilDiv(FIRST_SECOND * NANOS_PER_SECOND, unitNanos);
+        maxEpoch = (END_SECOND * NANOS_PER_SECOND - 1) / unitNanos;
+    }
+
+    /** Returns a unit that an option or a schema states. */
+    public static EpochUnit ofDeclared(SqlType type, long unitNanos) {
+        return new EpochUnit(type, unitNanos, 0);
+    }
+
+    public static EpochUnit ofAssumed(SqlType type, long unitNanos) {
+        return new EpochUnit(type, unitNanos, END_OF_1970_NANOS);
+    }
+
+    /** Assumes the resolution of {@code type}. Milliseconds in a TIMESTAMP(4) are off by a factor of only ten. */
+    static EpochUnit ofPrecision(SqlType type) {
+        return new EpochUnit(
+                type,
+                ColumnDomain.getResolutionNanos(type),
+                type.precision() % 3 == 1 ? END_OF_1979_NANOS : END_OF_1970_NANOS);
+    }
+
+    /** Converts a binary integer. It accepts 0, which means the same in every unit, and often stands for no time. */
+    public long convertEpoch(long epoch) throws InvalidRecordException {
+        return epoch == 0 ? 0 : convertInteger(epoch);
+    }
+
+    private long convertInteger(long epoch) throws InvalidRecordException {
+        if (epoch < minEpoch || epoch > maxEpoch) {
+            throw createRangeError(epoch);
+        }
+        return convertNanos(epoch * unitNanos, unitNanos);
+    }
+
+    public long convertInstant(long epochSecond, int nanoOfSecond) throws InvalidRecordException {
+        if (epochSecond < FIRST_SECOND || epochSecond >= END_SECOND) {
+            throw new InvalidRecordException("second " + epochSecond + " is outside the years 1678 to 2261");
+        }
+        return truncateNanos(epochSecond * NANOS_PER_SECOND + nanoOfSecond);
+    }
+
+    /** Converts the epoch {@code unscaled / 10^scale}. */
+    long convertEpoch(long unscaled, int scale) throws InvalidRecordException {
+        if (scale == 0) {
+            return convertInteger(unscaled);
+        }
+        if (unscaled >= 0 && scale > 0 && scale <= Decimals.MAX_WORD_DIGITS - MAX_SECOND_DIGITS) {
+            long power = Decimals.getPowerOfTen(scale);
+            long unit = selectFractionalUnit(unscaled < Decimals.getPowerOfTen(MAX_SECOND_DIGITS + scale));
+            if (unit % power == 0 && unscaled < END_SECOND * NANOS_PER_SECOND / (unit / power)) {
+                return convertNanos(unscaled * (unit / power), unit / power);
+            }
+        }
+        return convertEpoch(BigDecimal.valueOf(unscaled, scale));
+    }
+
+    /** Checks the magnitude first, because rescaling 1e999999999 takes minutes. */
+    long convertEpoch(BigDecimal epoch) throws InvalidRecordException {
+        long digitCount = epoch.signum() == 0 ? 0 : (long) epoch.precision() - epoch.scale();
+        if (Math.abs(digitCount) > SqlType.MAX_DECIMAL_PRECISION) {
+            throw createRangeError(epoch);
+        }
+        long unit = selectFractionalUnit(epoch.scale() > 0 && digitCount <= MAX_SECOND_DIGITS);
+        BigDecimal nanos = epoch.multiply(BigDecimal.valueOf(unit)).setScale(0, RoundingMode.FLOOR);
+        if (nanos.compareTo(BigDecimal.valueOf(FIRST_SECOND * NANOS_PER_SECOND)) < 0
+                || nanos.compareTo(BigDecimal.valueOf(END_SECOND * NANOS_PER_SECOND)) >= 0) {
+            throw createRangeError(epoch);
+        }
+        return convertNanos(nanos.longValue(), 1);
+    }
+
+    private long selectFractionalUnit(boolean resemblesSeconds) {
+        return resemblesSeconds && firstPlausibleNanos != 0 ? NANOS_PER_SECOND : unitNanos;
+    }
+
+    /** {@code nanos} is a multiple of {@code stepNanos}. */
+    private long convertNanos(long nanos, long stepNanos) throws InvalidRecordException {
+        if (nanos < firstPlausibleNanos && nanos >= 0) {
+            throw new InvalidRecordException("epoch %d falls in %d; set 'timestamp-unit' to its unit"
+                    .formatted(
+                            nanos / unitNanos,
+                            LocalDate.ofEpochDay(nanos / NANOS_PER_DAY).getYear()));
+        }
+        return resolutionNanos > stepNanos ? truncateNanos(nanos) : nanos;
+    }
+
+    private long truncateNanos(long nanos) {
+        return nanos - Math.floorMod(nanos, resolutionNanos);
+    }
+
+    private InvalidRecordException createRangeError(Object epoch) {
+        return new InvalidRecordException(
+                "epoch %s is outside the years 1678 to 2261 for %s; check 'timestamp-unit'".formatted(epoch, type));
+    }
+}

@@ -1,0 +1,56 @@
+package io.bullpen.formats;
+
+import io.bullpen.data.Column;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
+import java.util.List;
+import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the engine knows about one {@link DataFormat}. Implementations are stateless service providers. */
+public interface RecordFormat {
+
+    static RecordFormat of(DataFormat name) {
+        // The holder keeps the initialization of this interface from instantiating its own implementations.
+        final class Providers {
+            static final List<RecordFormat> ALL =
+                    ServiceLoader.load(RecordFormat.class, RecordFormat.class.getClassLoader()).stream()
+                            .map(ServiceLoader.Provider::get)
+                            .toList();
+        }
+        return Providers.ALL.stream()
+                .filter(format -> format.getName() == name)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    DataFormat getName();
+
+    /**
+     * Returns the parser of the source records of {@code table}.
+     *
+     * @throws io.bullpen.data.QueryException if the schema that the table declares cannot fill its columns
+     */
+    RecordParser createParser(StreamTable table, Selection selection);
+
+    /** Returns the parser of the records that {@link #createWriter} writes for the columns of {@code readers}. */
+    RecordParser createResultParser(List<FieldReader> readers);
+
+    /** Returns the writer of the result column at {@code index}. */
+    FieldWriter createWriter(Column column, int index);
+
+    /** Returns the character that follows the last field of a result, or null. */
+    default @Nullable Character getTerminator() {
+        return null;
+    }
+
+    /** Returns the schema that a consumer needs to read a result with {@code columns}, or null if it needs none. */
+    default @Nullable String formatResultSchema(String name, List<Column> columns) {
+        return null;
+    }
+
+    /** Returns the schema that a producer must follow, or null unless it is derived from the columns of {@code table}. */
+    default @Nullable String formatSourceSchema(StreamTable table) {
+        return null;
+    }
+}

@@ -1,0 +1,75 @@
+package io.bullpen.formats.avro;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.formats.EpochUnit;
+import io.bullpen.formats.FieldReader;
+import io.bullpen.formats.FieldWriter;
+import io.bullpen.formats.RecordFormat;
+import io.bullpen.formats.RecordParser;
+import io.bullpen.formats.SchemaCheck;
+import io.bullpen.formats.Selection;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.FormatOptions;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One Avro record per value, with the schema in {@code 'avro-schema'}, or else the one that the columns imply. */
+public final class AvroFormat implements RecordFormat {
+    @Override
+    public DataFormat getName() {
+        return DataFormat.AVRO;
+    }
+
+    @Override
+    public RecordParser createParser(StreamTable table, Selection selection) {
+        String declared = table.options().get(FormatOptions.AVRO_SCHEMA);
+        if (declared == null) {
+            return createPositionalParser(
+                    selection.listReaders(),
+                    type -> table.timestampUnitNanos() == null
+                            ? EpochUnit.ofAssumed(type, AvroSchemas.getUnitNanos(type))
+                            : EpochUnit.ofDeclared(type, table.timestampUnitNanos()));
+        }
+        SchemaCheck check = new SchemaCheck();
+        RecordParser parser = new AvroResolver(check).createParser(AvroSchemas.parseSchema(declared), selection);
+        check.requireMatch(table, FormatOptions.AVRO_SCHEMA);
+        return parser;
+    }
+
+    @Override
+    public RecordParser createResultParser(List<FieldReader> readers) {
+        return createPositionalParser(readers, type -> EpochUnit.ofDeclared(type, AvroSchemas.getUnitNanos(type)));
+    }
+
+    @Override
+    public FieldWriter createWriter(Column column, int index) {
+        return new AvroFieldWriter(column);
+    }
+
+    @Override
+    public String formatResultSchema(String name, List<Column> columns) {
+        return AvroSchemas.formatSchema(name, columns, null);
+    }
+
+    @Override
+    public @Nullable String formatSourceSchema(StreamTable table) {
+        return table.options().containsKey(FormatOptions.AVRO_SCHEMA)
+                ? null
+                : AvroSchemas.formatSchema(table.name(), table.listFieldColumns(), table.timestampUnitNanos());
+    }
+
+    private static RecordParser createPositionalParser(List<FieldReader> readers, Function<SqlType, EpochUnit> units) {
+        List<List<AvroStep>> fields = new ArrayList<>();
+        for (FieldReader reader : readers) {
+            SqlType type = reader.getColumn().type();
+            List<AvroStep> value =
+                    List.of(new ScalarStep(AvroSchemas.createSchema(type, null), reader, units.apply(type)));
+            fields.add(reader.getColumn().nullable() ? PresenceStep.guardSteps(1, List.of(reader), value) : value);
+        }
+        return new StepSequence(StepSequence.joinFields(fields));
+    }
+}

@@ -1,0 +1,112 @@
+package io.bullpen.formats.avro;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.formats.EpochUnit;
+import io.bullpen.formats.ValueKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.avro.LogicalType;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Parses Avro schemas, and derives that of a table or a result from its columns. */
+final class AvroSchemas {
+    private AvroSchemas() {}
+
+    static Schema parseSchema(String text) {
+        try {
+            return new Schema.Parser(NameValidator.NO_VALIDATION)
+                    .setValidateDefaults(false)
+                    .parse(text);
+        } catch (RuntimeException e) {
+            // The library reports an undefined name with a NullPointerException.
+            throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "the Avro schema is invalid: " + e.getMessage());
+        }
+    }
+
+    /**
+     * Returns the schema as JSON. Characters that Avro forbids in a name become underscores.
+     *
+     * @param timestampUnitNanos null for the unit of each column's precision
+     */
+    static String formatSchema(String recordName, List<Column> columns, @Nullable Long timestampUnitNanos) {
+        Set<String> names = new HashSet<>();
+        List<Schema.Field> fields = new ArrayList<>();
+        for (Column column : columns) {
+            String name = toAvroName(column.name());
+            while (!names.add(name)) {
+                name += "_" + fields.size();
+            }
+            Schema type = createSchema(column.type(), timestampUnitNanos);
+            fields.add(new Schema.Field(
+                    name, column.nullable() ? Schema.createUnion(Schema.create(Schema.Type.NULL), type) : type));
+        }
+        return Schema.createRecord(toAvroName(recordName), null, "bullpen", false, fields)
+                .toString();
+    }
+
+    /** Returns the unit of a date or timestamp schema, or null for any other. */
+    static @Nullable Long findUnitNanos(Schema schema) {
+        LogicalType logicalType = schema.getLogicalType();
+        return switch (logicalType == null ? "" : logicalType.getName()) {
+            case "date" -> EpochUnit.NANOS_PER_DAY;
+            case "timestamp-millis", "local-timestamp-millis" -> 1_000_000L;
+            case "timestamp-micros", "local-timestamp-micros" -> 1_000L;
+            case "timestamp-nanos", "local-timestamp-nanos" -> 1L;
+            default -> null;
+        };
+    }
+
+    /** Returns null unless {@code schema} is a scalar. */
+    static @Nullable ValueKind findValueKind(Schema schema) {
+        return switch (schema.getType()) {
+            case BOOLEAN -> ValueKind.BOOLEAN;
+            case INT, LONG -> findUnitNanos(schema) == null ? ValueKind.INTEGER : ValueKind.TIMESTAMP;
+            case FLOAT, DOUBLE -> ValueKind.FLOATING_POINT;
+            case STRING, ENUM -> ValueKind.TEXT;
+            case BYTES, FIXED ->
+                schema.getLogicalType() instanceof LogicalTypes.Decimal ? ValueKind.DECIMAL : ValueKind.TEXT;
+            case RECORD, ARRAY, MAP, UNION, NULL -> null;
+        };
+    }
+
+    /** Returns the unit in which Avro counts a TIMESTAMP of the given type. */
+    static long getUnitNanos(SqlType type) {
+        return type.precision() <= 3 ? 1_000_000 : type.precision() <= 6 ? 1_000 : 1;
+    }
+
+    private static String toAvroName(String name) {
+        return name.replaceAll("\\W|^(?=\\d|$)", "_");
+    }
+
+    static Schema createSchema(SqlType type, @Nullable Long timestampUnitNanos) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Schema.create(Schema.Type.BOOLEAN);
+            case INT -> Schema.create(Schema.Type.INT);
+            case BIGINT, INTERVAL -> Schema.create(Schema.Type.LONG);
+            case DOUBLE -> Schema.create(Schema.Type.DOUBLE);
+            case VARCHAR -> Schema.create(Schema.Type.STRING);
+            case DECIMAL ->
+                LogicalTypes.decimal(type.precision(), type.scale()).addToSchema(Schema.create(Schema.Type.BYTES));
+            case TIMESTAMP -> createTimestampSchema(Objects.requireNonNullElse(timestampUnitNanos, getUnitNanos(type)));
+        };
+    }
+
+    private static Schema createTimestampSchema(long unitNanos) {
+        Schema epoch = Schema.create(Schema.Type.LONG);
+        return switch ((int) unitNanos) {
+            case 1 -> LogicalTypes.timestampNanos().addToSchema(epoch);
+            case 1_000 -> LogicalTypes.timestampMicros().addToSchema(epoch);
+            case 1_000_000 -> LogicalTypes.timestampMillis().addToSchema(epoch);
+            default -> epoch;
+        };
+    }
+}

@@ -1,0 +1,88 @@
+package io.bullpen.formats.avro;
+
+import static io.bullpen.formats.InvalidRecordException.checkLength;
+
+import io.bullpen.formats.InvalidRecordException;
+import java.util.List;
+import org.apache.avro.Schema;
+
+/** Skips a value that no column reads. It validates only what determines the value's length. */
+final class SkipStep extends AvroStep {
+    /** Bounds the stack that a recursive schema needs. */
+    private static final int MAX_DEPTH = 100;
+
+    private final Schema schema;
+    private final int depth;
+
+    /** {@code depth} records, arrays and maps enclose the value. */
+    SkipStep(Schema schema, int depth) {
+        this.schema = schema;
+        this.depth = depth;
+    }
+
+    @Override
+    String getMethodName() {
+        return switch (schema.getType()) {
+            case INT, LONG, ENUM -> "skipVarint";
+            case STRING, BYTES -> "skipBytes";
+            default -> "readValue";
+        };
+    }
+
+    @Override
+    InvalidRecordException describeProblem(InvalidRecordException cause) {
+        return cause.addSubject("a field of type " + schema.getName());
+    }
+
+    int skipVarint(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        return skipLong(source, index, end);
+    }
+
+    int skipBytes(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        int start = skipLong(source, index, end);
+        return checkLength(start, end, decodeLong(source, index, start));
+    }
+
+    int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        return skipValue(schema, source, index, end, depth);
+    }
+
+    private int skipValue(Schema type, byte[] source, int index, int end, int level) throws InvalidRecordException {
+        if (level > MAX_DEPTH) {
+            throw new InvalidRecordException("the value has more than " + MAX_DEPTH + " levels of nesting");
+        }
+        return switch (type.getType()) {
+            case NULL -> index;
+            case BOOLEAN -> checkLength(index, end, 1);
+            case FLOAT -> checkLength(index, end, Float.BYTES);
+            case DOUBLE -> checkLength(index, end, Double.BYTES);
+            case FIXED -> checkLength(index, end, type.getFixedSize());
+            case INT, LONG, ENUM -> skipLong(source, index, end);
+            case STRING, BYTES -> skipBytes(source, index, end, 0);
+            case UNION -> {
+                int next = skipLong(source, index, end);
+                List<Schema> branches = type.getTypes();
+                yield skipValue(
+                        branches.get(decodeIndex(source, index, next, branches.size())), source, next, end, level);
+            }
+            case RECORD -> {
+                int next = index;
+                for (Schema.Field field : type.getFields()) {
+                    next = skipValue(field.schema(), source, next, end, level + 1);
+                }
+                yield next;
+            }
+            case ARRAY, MAP -> skipItems(type, source, index, end, level + 1);
+        };
+    }
+
+    private int skipItems(Schema type, byte[] source, int index, int end, int level) throws InvalidRecordException {
+        BlockCursor items = new BlockCursor(index);
+        while (items.findItem(source, end)) {
+            items.index = type.getType() == Schema.Type.ARRAY
+                    ? skipValue(type.getElementType(), source, items.index, end, level)
+                    : skipValue(type.getValueType(), source, skipBytes(source, items.index, end, 0), end, level);
+        }
+        return items.index;
+    }
+}

@@ -1,0 +1,58 @@
+package io.bullpen.formats.json;
+
+import io.bullpen.data.Column;
+import io.bullpen.formats.FieldReader;
+import io.bullpen.formats.FieldWriter;
+import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.RecordFormat;
+import io.bullpen.formats.RecordParser;
+import io.bullpen.formats.Selection;
+import io.bullpen.formats.TextFieldWriter;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.StreamTable;
+import java.util.List;
+
+/** One JSON value per record. */
+public final class JsonFormat implements RecordFormat {
+    @Override
+    public DataFormat getName() {
+        return DataFormat.JSON;
+    }
+
+    @Override
+    public RecordParser createParser(StreamTable table, Selection selection) {
+        return createParser(selection);
+    }
+
+    @Override
+    public RecordParser createResultParser(List<FieldReader> readers) {
+        return createParser(new Selection.Members(readers.stream()
+                .map(reader -> new Selection.Member(
+                        new PathStep.Member(reader.getColumn().name(), true), new Selection.Value(reader)))
+                .toList()));
+    }
+
+    @Override
+    public FieldWriter createWriter(Column column, int index) {
+        return TextFieldWriter.ofJsonMember(column, index);
+    }
+
+    @Override
+    public Character getTerminator() {
+        return '}';
+    }
+
+    private static RecordParser createParser(Selection selection) {
+        JsonScanner scanner = new JsonScanner();
+        JsonValueReader root = new JsonValueReader(scanner, selection, 0);
+        return (source, start, end, row) -> {
+            scanner.openRecord(source, start, end - start);
+            InvalidRecordException problem = root.readContainer(row);
+            scanner.closeRecord();
+            if (problem != null) {
+                throw problem;
+            }
+        };
+    }
+}

@@ -1,0 +1,107 @@
+package io.bullpen.formats.json;
+
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Hashing;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.Selection;
+import io.bullpen.formats.Utf8;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a JSON object by matching its names to the selected members. */
+final class JsonObjectReader implements JsonValueReader.ContainerReader {
+    private static final JsonMember[] NO_MEMBERS = {};
+    /** After each selected name, this many successive members have their own prediction. */
+    private static final int PREDICTIONS_PER_NAME = 16;
+
+    private final JsonScanner scanner;
+    private final int depth;
+    private final JsonMember[] members;
+    private final MemberPrediction[] predictions;
+    private final StringDictionary foldedNames = new StringDictionary();
+    private final ByteWriter foldedName = new ByteWriter();
+    /** The members of each code in {@link #foldedNames}. */
+    private final JsonMember[][] membersByName;
+
+    /** {@code depth} containers enclose the values of the members. */
+    JsonObjectReader(JsonScanner scanner, Selection.Members selection, int depth) {
+        this.scanner = scanner;
+        this.depth = depth;
+        members = new JsonMember[selection.members().size()];
+        membersByName = new JsonMember[members.length][];
+        Arrays.fill(membersByName, NO_MEMBERS);
+        for (int i = 0; i < members.length; i++) {
+            Selection.Member member = selection.members().get(i);
+            members[i] = new JsonMember(member, new JsonValueReader(scanner, member.selection(), depth));
+            int code = foldedNames.intern(Utf8.foldCase(member.step().name()));
+            membersByName[code] = Stream.concat(Arrays.stream(membersByName[code]), Stream.of(members[i]))
+                    .toArray(JsonMember[]::new);
+        }
+        predictions = new MemberPrediction[(members.length + 1) * PREDICTIONS_PER_NAME];
+        Arrays.setAll(predictions, _ -> new MemberPrediction());
+    }
+
+    @Override
+    public @Nullable InvalidRecordException readContainer(int row) throws InvalidRecordException {
+        for (JsonMember member : members) {
+            member.beginObject();
+        }
+        readMembers(scanner.getSource(), scanner.getEnd(), row);
+        for (JsonMember member : members) {
+            InvalidRecordException problem = member.finishObject(row);
+            if (problem != null) {
+                return problem;
+            }
+        }
+        return null;
+    }
+
+    private void readMembers(byte[] source, int end, int row) throws InvalidRecordException {
+        int predictionIndex = 0;
+        while (true) {
+            MemberPrediction prediction = predictions[predictionIndex];
+            int start = scanner.getIndex();
+            if (prediction.matchesInput(source, start, end)) {
+                scanner.setIndex(start + prediction.getLength());
+            } else if (scanner.readMemberName(predictionIndex == 0)) {
+                predictName(prediction, start);
+            } else {
+                return;
+            }
+            int code = prediction.getNameCode();
+            if (code >= 0) {
+                readValue(membersByName[code], prediction.getNameHash(), row);
+                predictionIndex = (code + 1) * PREDICTIONS_PER_NAME;
+            } else {
+                scanner.readValue(depth);
+                predictionIndex += (predictionIndex + 1) % PREDICTIONS_PER_NAME == 0 ? 0 : 1;
+            }
+        }
+    }
+
+    private void readValue(JsonMember[] candidates, long nameHash, int row) throws InvalidRecordException {
+        int start = scanner.getIndex();
+        for (JsonMember candidate : candidates) {
+            scanner.setIndex(start);
+            candidate.offerValue(nameHash, row);
+        }
+        if (scanner.getIndex() == start) {
+            scanner.readValue(depth);
+        }
+    }
+
+    private void predictName(MemberPrediction prediction, int start) {
+        byte[] name = scanner.getTextBytes();
+        int nameStart = scanner.getTextStart();
+        int length = scanner.getTextEnd() - nameStart;
+        Utf8.foldCase(name, nameStart, length, foldedName.reserve(length));
+        prediction.recordMember(
+                scanner.getSource(),
+                start,
+                scanner.getIndex(),
+                foldedNames.findCode(foldedName.getArray(), 0, length),
+                Hashing.hashBytes(name, nameStart, length));
+    }
+}

@@ -1,0 +1,52 @@
+package io.bullpen.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonInputTest {
+    private static final String JSON = "'format' = 'json'";
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            p DOUBLE            => {'p':10.5,'P':3}        => 10.5
+            p DOUBLE            => {'P':'x','p':10.5}      => 10.5
+            p DOUBLE            => {'p':null,'P':3}        => null
+            p DOUBLE            => {'P':3}                 => 3.0
+            P DOUBLE            => {'P':3,'p':10.5}        => 3.0
+            "p" DOUBLE          => {'P':3}                 => null
+            "P" DOUBLE          => {'p':10.5}              => null
+            p DOUBLE, "P" INT   => {'p':10.5,'P':3}        => 10.5|3
+            p DOUBLE, "P" INT   => {'P':3}                 => null|3
+            id INT              => {'Id':1,'Id':2}         => 2
+            id INT              => {'Id':1,'ID':2,'id':3}  => 3
+            id INT              => {'Id':1,'ID':2}         => column "id": several fields differ from "id" only in case; quote the exact name
+            """)
+    void prefersExactName(String columns, String record, String expected) {
+        assertThat(new DecoderComparison(columns, JSON).decodeToText(record)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            3 => '2025-02-19T21:20:00.250+0000'  => 2025-02-19T21:20:00.250Z
+            3 => '2025-02-19 22:20:00.25+01'     => 2025-02-19T21:20:00.250Z
+            3 => '2025-02-19 15:50:00.25 -0530'  => 2025-02-19T21:20:00.250Z
+            3 => '2025-02-19 21:20:00.25 UTC'    => 2025-02-19T21:20:00.250Z
+            3 => 1740000000.25                   => 2025-02-19T21:20:00.250Z
+            9 => '1740000000.123456789'          => 2025-02-19T21:20:00.123456789Z
+            3 => 1740000000250.75                => 2025-02-19T21:20:00.250Z
+            4 => 1740000000250                   => column "t": epoch 1740000000250 falls in 1975; set 'timestamp-unit' to its unit
+            """)
+    void readsTimestamp(int precision, String value, String expected) {
+        assertThat(new DecoderComparison("t TIMESTAMP(" + precision + ")", JSON).decodeToText("{'t':" + value + "}"))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void appliesDeclaredUnitToFractions() {
+        DecoderComparison comparison = new DecoderComparison("t TIMESTAMP(6)", JSON + ", 'timestamp-unit' = 'ms'");
+        assertThat(comparison.decodeToText("{'t':1740000000250.75}")).isEqualTo("2025-02-19T21:20:00.250750Z");
+    }
+}

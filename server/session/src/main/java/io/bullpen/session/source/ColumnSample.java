@@ -1,0 +1,89 @@
+package io.bullpen.session.source;
+
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Finds the columns whose declaration does not suit the accepted records of a sample. */
+final class ColumnSample {
+    private static final int EXTRA_SCALE = 9;
+
+    private final StreamTable table;
+    private final BitSet filledColumns = new BitSet();
+    /** By column index, a sampled value that has more fractional digits than the column. */
+    private final SortedMap<Integer, BigDecimal> roundedValues = new TreeMap<>();
+
+    private int rowCount;
+
+    private ColumnSample(StreamTable table) {
+        this.table = table;
+    }
+
+    /** Sends a notice for each column that is always NULL in {@code ranges}, or that rounds a value there. */
+    static CompletableFuture<Void> checkColumns(
+            LogService log, Executor executor, StreamEntry stream, List<OffsetRange> ranges, Consumer<String> notices) {
+        StreamTable table = stream.table();
+        ColumnSample sample = new ColumnSample(table);
+        StreamEntry widened = stream.withTable(table.withColumns(
+                table.columns().stream().map(ColumnSample::widenScale).toList(), table.sources()));
+        Vector[] row = TopicScanner.createColumns(widened);
+        TopicScanner.Visitor visitor = (_, _, kind, _) -> {
+            if (kind == RecordClassifier.Kind.ROW) {
+                sample.addRow(row);
+            }
+        };
+        return TopicScanner.scanRanges(log, executor, widened, ranges, row, visitor)
+                .thenRun(() -> sample.reportColumns(notices));
+    }
+
+    private static Column widenScale(Column column) {
+        int scale = Math.min(column.type().scale() + EXTRA_SCALE, SqlType.MAX_DECIMAL_PRECISION);
+        return column.type().kind() == TypeKind.DECIMAL
+                ? new Column(column.name(), SqlType.ofDecimal(SqlType.MAX_DECIMAL_PRECISION, scale), column.nullable())
+                : column;
+    }
+
+    private void addRow(Vector[] row) {
+        rowCount++;
+        for (int index = 0; index < row.length; index++) {
+            Object value = row[index].getObject(0);
+            if (value != null) {
+                filledColumns.set(index);
+            }
+            if (value instanceof BigDecimal decimal
+                    && decimal.stripTrailingZeros().scale()
+                            > table.columns().get(index).type().scale()) {
+                roundedValues.putIfAbsent(index, decimal.stripTrailingZeros());
+            }
+        }
+    }
+
+    private void reportColumns(Consumer<String> notices) {
+        for (int index = 0; index < table.columns().size() && rowCount > 0; index++) {
+            if (!filledColumns.get(index)) {
+                notices.accept(
+                        "column \"%s\" is NULL in all %d records sampled from topic \"%s\"; check its name against the records' fields"
+                                .formatted(table.columns().get(index).name(), rowCount, table.topic()));
+            }
+        }
+        roundedValues.forEach((index, value) -> {
+            Column column = table.columns().get(index);
+            notices.accept("column \"%s\" is %s, which rounds the sampled value %s; raise its scale to keep every digit"
+                    .formatted(column.name(), column.type(), value.toPlainString()));
+        });
+    }
+}

@@ -1,0 +1,174 @@
+package io.bullpen.reference.encoding;
+
+import io.bullpen.data.Column;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the values of one Avro record. */
+final class AvroValues {
+    private static final int MAX_DEPTH = 100;
+
+    private final BinaryDecoder decoder;
+
+    AvroValues(byte[] bytes) {
+        decoder = DecoderFactory.get().binaryDecoder(bytes, null);
+    }
+
+    static RowFormat.Parser createParser(String schemaText) {
+        Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION)
+                .setValidateDefaults(false)
+                .parse(schemaText);
+        return bytes -> {
+            AvroValues values = new AvroValues(bytes);
+            FieldValue value = values.readValue(schema, 0);
+            values.checkEnd();
+            return value;
+        };
+    }
+
+    void checkEnd() throws IOException {
+        if (!decoder.isEnd()) {
+            throw new IOException("the record has bytes after its last field");
+        }
+    }
+
+    /** Reads the field that {@code column} implies, in which a timestamp counts units of {@code unitNanos}. */
+    @Nullable
+    FieldValue readColumn(Column column, long unitNanos) throws IOException {
+        if (column.nullable() && readIndex(2) == 0) {
+            return null;
+        }
+        return switch (column.type().kind()) {
+            case BOOLEAN -> readBoolean();
+            case INT, BIGINT, INTERVAL -> new FieldValue.Integral(BigDecimal.valueOf(decoder.readLong()));
+            case DOUBLE -> new FieldValue.FloatingPoint(decoder.readDouble());
+            case DECIMAL -> FieldValue.ofUnscaled(readBytes(), column.type().scale());
+            case VARCHAR -> FieldValue.ofUtf8(readBytes());
+            case TIMESTAMP -> readTime(unitNanos);
+        };
+    }
+
+    private @Nullable FieldValue readValue(Schema schema, int depth) throws IOException {
+        if (depth > MAX_DEPTH) {
+            throw new IOException("the record has more than " + MAX_DEPTH + " levels of nesting");
+        }
+        return switch (schema.getType()) {
+            case NULL -> null;
+            case BOOLEAN -> readBoolean();
+            case INT, LONG ->
+                readInteger(
+                        schema.getLogicalType() == null
+                                ? ""
+                                : schema.getLogicalType().getName());
+            case FLOAT -> new FieldValue.FloatingPoint(decoder.readFloat());
+            case DOUBLE -> new FieldValue.FloatingPoint(decoder.readDouble());
+            case STRING, BYTES, FIXED -> {
+                byte[] bytes = schema.getType() == Schema.Type.FIXED ? readFixed(schema.getFixedSize()) : readBytes();
+                yield schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
+                        ? FieldValue.ofUnscaled(bytes, decimal.getScale())
+                        : FieldValue.ofUtf8(bytes);
+            }
+            case ENUM -> {
+                long index = decoder.readLong();
+                List<String> symbols = schema.getEnumSymbols();
+                yield index >= 0 && index < symbols.size()
+                        ? new FieldValue.Text(symbols.get((int) index))
+                        : new FieldValue.Invalid();
+            }
+            case UNION ->
+                readValue(schema.getTypes().get(readIndex(schema.getTypes().size())), depth);
+            case RECORD -> {
+                List<FieldValue.Member> members = new ArrayList<>();
+                for (Schema.Field field : schema.getFields()) {
+                    members.add(
+                            new FieldValue.Member(field.name(), field.aliases(), readValue(field.schema(), depth + 1)));
+                }
+                yield new FieldValue.Struct(members, false);
+            }
+            case ARRAY -> readArray(schema.getElementType(), depth + 1);
+            case MAP -> readMap(schema.getValueType(), depth + 1);
+        };
+    }
+
+    private FieldValue readArray(Schema element, int depth) throws IOException {
+        List<@Nullable FieldValue> elements = new ArrayList<>();
+        for (long count = readBlockCount(); count > 0; count = count == 1 ? readBlockCount() : count - 1) {
+            elements.add(readValue(element, depth));
+        }
+        return new FieldValue.Sequence(elements);
+    }
+
+    private FieldValue readMap(Schema valueType, int depth) throws IOException {
+        List<FieldValue.Member> entries = new ArrayList<>();
+        for (long count = readBlockCount(); count > 0; count = count == 1 ? readBlockCount() : count - 1) {
+            FieldValue key = FieldValue.ofUtf8(readBytes());
+            FieldValue value = readValue(valueType, depth);
+            if (key instanceof FieldValue.Text(String name)) {
+                entries.add(new FieldValue.Member(name, value));
+            }
+        }
+        return new FieldValue.Struct(entries, true);
+    }
+
+    private long readBlockCount() throws IOException {
+        long count = decoder.readLong();
+        if (count < 0) {
+            decoder.readLong();
+        }
+        return checkCount(count < 0 ? -count : count);
+    }
+
+    private FieldValue readBoolean() throws IOException {
+        byte bit = readFixed(1)[0];
+        return bit == 0 || bit == 1 ? new FieldValue.Flag(bit == 1) : new FieldValue.Invalid();
+    }
+
+    private FieldValue readInteger(String logicalType) throws IOException {
+        return switch (logicalType.replace("local-", "")) {
+            case "date" -> readTime(Duration.ofDays(1).toNanos());
+            case "timestamp-millis" -> readTime(1_000_000);
+            case "timestamp-micros" -> readTime(1_000);
+            case "timestamp-nanos" -> readTime(1);
+            default -> new FieldValue.Integral(BigDecimal.valueOf(decoder.readLong()));
+        };
+    }
+
+    private FieldValue readTime(long unitNanos) throws IOException {
+        return new FieldValue.Time(BigDecimal.valueOf(decoder.readLong()).multiply(BigDecimal.valueOf(unitNanos)));
+    }
+
+    private int readIndex(int count) throws IOException {
+        long index = decoder.readLong();
+        if (index < 0 || index >= count) {
+            throw new IOException("union branch " + index + " does not exist");
+        }
+        return (int) index;
+    }
+
+    private byte[] readBytes() throws IOException {
+        return readFixed(decoder.readLong());
+    }
+
+    private byte[] readFixed(long length) throws IOException {
+        byte[] bytes = new byte[checkCount(length)];
+        decoder.readFixed(bytes);
+        return bytes;
+    }
+
+    /** Keeps a corrupt record from causing a large allocation. */
+    private int checkCount(long count) throws IOException {
+        if (count < 0 || count > decoder.inputStream().available()) {
+            throw new IOException("count " + count + " exceeds the rest of the record");
+        }
+        return (int) count;
+    }
+}

@@ -1,0 +1,110 @@
+package io.bullpen.reference.encoding;
+
+import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.StreamTable;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the source records of one table, by parsing each record whole and then following the path of each column. */
+public final class SourceDecoder {
+    private final StreamTable table;
+    private final RowFormat.Parser parser;
+
+    public SourceDecoder(StreamTable table) {
+        this.table = table;
+        parser = RowFormat.of(table.format()).createParser(table);
+    }
+
+    /**
+     * Returns the rows of a record: one, or one for each element of its longest ARRAY column.
+     *
+     * @throws IOException if {@code bytes} is malformed, or violates a column's type or {@code NOT NULL}
+     */
+    public List<@Nullable Object[]> decodeRows(byte[] bytes) throws IOException {
+        FieldValue root = parser.parseValue(bytes);
+        List<@Nullable Object[]> rows = new ArrayList<>(1);
+        for (long rowCount = 1; rows.size() < rowCount; ) {
+            @Nullable Object[] row = new Object[table.columns().size()];
+            for (int index = 0; index < row.length; index++) {
+                ColumnSource source = table.sources().get(index);
+                FieldValue value = switch (source) {
+                    case ColumnSource.Field(List<PathStep> path) -> followPath(root, path, rows.size());
+                    case ColumnSource.ArrayLength(List<PathStep> path) -> countElements(followPath(root, path, 0));
+                };
+                row[index] = ColumnValues.convertValue(value, table.columns().get(index), table.timestampUnitNanos());
+                if (source instanceof ColumnSource.ArrayLength && row[index] instanceof Long length) {
+                    rowCount = Math.max(rowCount, length);
+                }
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
+
+    private static @Nullable FieldValue countElements(@Nullable FieldValue array) throws IOException {
+        if (array == null) {
+            return null;
+        }
+        int length = listElements(array).size();
+        if (length > StreamTable.MAX_ARRAY_LENGTH) {
+            throw new IOException("an array has " + length + " elements");
+        }
+        return new FieldValue.Integral(BigDecimal.valueOf(length));
+    }
+
+    private static @Nullable FieldValue followPath(@Nullable FieldValue root, List<PathStep> path, int rowIndex)
+            throws IOException {
+        FieldValue value = root;
+        for (PathStep step : path) {
+            if (value != null) {
+                value = switch (step) {
+                    case PathStep.Member member -> findMember(value, member);
+                    case PathStep.Element(int index) -> findElement(value, index);
+                    case PathStep.EachElement _ -> findElement(value, rowIndex);
+                };
+            }
+        }
+        return value;
+    }
+
+    private static @Nullable FieldValue findElement(FieldValue array, int index) throws IOException {
+        List<@Nullable FieldValue> elements = listElements(array);
+        return index < elements.size() ? elements.get(index) : null;
+    }
+
+    private static List<@Nullable FieldValue> listElements(FieldValue value) throws IOException {
+        if (!(value instanceof FieldValue.Sequence sequence)) {
+            throw new IOException(value + " is not an array");
+        }
+        return sequence.elements();
+    }
+
+    static @Nullable FieldValue findMember(FieldValue value, PathStep.Member step) throws IOException {
+        if (!(value instanceof FieldValue.Struct struct)) {
+            throw new IOException(value + " is not an object");
+        }
+        for (FieldValue.Member member : struct.members().reversed()) {
+            if (member.name().equals(step.name())) {
+                return member.value();
+            }
+        }
+        List<FieldValue.Member> matches = struct.members().stream()
+                .filter(member -> member.aliases().contains(step.name()))
+                .toList();
+        if (matches.isEmpty() && !step.exact() && !struct.map()) {
+            Pattern name = Pattern.compile(step.name(), Pattern.LITERAL | Pattern.CASE_INSENSITIVE);
+            matches = struct.members().stream()
+                    .filter(member -> name.matcher(member.name()).matches())
+                    .toList();
+        }
+        if (matches.stream().map(FieldValue.Member::name).distinct().count() > 1) {
+            throw new IOException("several fields match " + step.name());
+        }
+        return matches.isEmpty() ? null : matches.getLast().value();
+    }
+}
