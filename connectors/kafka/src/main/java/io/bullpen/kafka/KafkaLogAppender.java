@@ -7,6 +7,8 @@ import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.BatchSet;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.producer.BatchSender;
+import io.bullpen.kafka.producer.TransactionCoordinatorClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +80,7 @@ final class KafkaLogAppender extends BatchProducer implements LogAppender {
     private CompletableFuture<Void> appendBatches(Supplier<BatchSet> encoding) {
         return CompletableFuture.allOf(submitWrite("append records", () -> {
             try (BatchSet batches = encoding.get()) {
-                return sender.sendBatches(batches);
+                return sender.sendBatches(batches.getBatches());
             }
         }));
     }

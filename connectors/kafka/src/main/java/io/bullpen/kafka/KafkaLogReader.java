@@ -7,18 +7,20 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.batch.BatchCursor;
 import io.bullpen.kafka.batch.BatchDecompressor;
 import io.bullpen.kafka.batch.CommittedBatches;
-import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.FetchClient;
+import io.bullpen.kafka.client.FetchClient.PartitionId;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MissingPartitionException;
 import io.bullpen.kafka.client.MonotonicTime;
 import io.bullpen.kafka.client.PartitionLeader;
 import io.bullpen.kafka.client.ReceiveArena;
-import java.util.ArrayList;
+import io.bullpen.kafka.topic.TopicClient;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,14 +32,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Timer;
 
@@ -49,6 +48,7 @@ final class KafkaLogReader implements LogReader {
 
     private final BrokerSession session;
     private final ReceiveArena arena;
+    private final FetchClient client;
     private final BatchDecompressor decompressor = new BatchDecompressor();
     private final Map<PartitionId, ReadPosition> positions = new HashMap<>();
 
@@ -64,11 +64,10 @@ final class KafkaLogReader implements LogReader {
     private final Timer leaderCheckTimer = MonotonicTime.INSTANCE.timer(LEADER_CHECK_MILLIS);
     private final Set<Node> brokersWithRecords = new HashSet<>();
 
-    private record PartitionId(Uuid topicId, int index) {}
-
     KafkaLogReader(BrokerSession session, ReceiveArena arena) {
         this.session = session;
         this.arena = arena;
+        client = new FetchClient(session);
     }
 
     @Override
@@ -107,22 +106,14 @@ final class KafkaLogReader implements LogReader {
         Map<Node, FetchRequestData> requests = new LinkedHashMap<>();
         for (PartitionFetch fetch : fetches) {
             PartitionLeader leader = findLeader(fetch);
-            addPartition(
-                    requests.computeIfAbsent(leader.broker(), _ -> new FetchRequestData())
-                            .topics(),
-                    fetch,
-                    leader);
+            addPartition(requests.computeIfAbsent(leader.broker(), _ -> new FetchRequestData()), fetch, leader);
         }
         int waitMillis = Math.min(maxWaitMillis, requests.size() == 1 ? MAX_WAIT_MILLIS : sharedWaitMillis);
-        List<BrokerCall> calls = new ArrayList<>();
-        requests.forEach((broker, request) -> {
-            request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
-                    .setMinBytes(1)
-                    .setMaxWaitMs(waitMillis);
-            calls.add(new BrokerCall(broker, new FetchRequest.SimpleBuilder(request)));
-        });
-        session.getClient().executeCalls(calls);
-        Map<PartitionId, PartitionData> responses = collectResponses(calls);
+        requests.values()
+                .forEach(request -> request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                        .setMinBytes(1)
+                        .setMaxWaitMs(waitMillis));
+        Map<PartitionId, PartitionData> responses = client.fetchPartitions(requests);
         return fetches.stream().map(fetch -> readPartition(fetch, responses)).toList();
     }
 
@@ -160,45 +151,21 @@ final class KafkaLogReader implements LogReader {
         return leader;
     }
 
-    private void addPartition(List<FetchTopic> topics, PartitionFetch fetch, PartitionLeader leader) {
-        int index = fetch.partition().index();
-        FetchPartition partition = new FetchPartition()
-                .setPartition(index)
+    private void addPartition(FetchRequestData request, PartitionFetch fetch, PartitionLeader leader) {
+        FetchPartition partition = FetchClient.addPartition(request, fetch.partition(), leader)
                 .setFetchOffset(fetch.offset())
-                .setPartitionMaxBytes(getByteLimit(fetch))
-                .setCurrentLeaderEpoch(leader.epoch());
-        ReadPosition position = positions.get(new PartitionId(leader.topicId(), index));
+                .setPartitionMaxBytes(getByteLimit(fetch));
+        ReadPosition position = positions.get(
+                new PartitionId(leader.topicId(), fetch.partition().index()));
         // With the epoch, the broker detects that the log below the offset was replaced.
         partition.setLastFetchedEpoch(
                 position != null && position.offset() == fetch.offset()
                         ? position.leaderEpoch()
                         : fetch.lastLeaderEpoch());
-        if (topics.isEmpty() || !topics.getLast().topicId().equals(leader.topicId())) {
-            topics.add(new FetchTopic().setTopic(fetch.partition().topic()).setTopicId(leader.topicId()));
-        }
-        topics.getLast().partitions().add(partition);
     }
 
     private int getByteLimit(PartitionFetch fetch) {
         return Math.max(fetch.maxBytes(), raisedByteLimits.getOrDefault(fetch.partition(), 0));
-    }
-
-    private static Map<PartitionId, PartitionData> collectResponses(List<BrokerCall> calls) {
-        Map<PartitionId, PartitionData> responses = new HashMap<>();
-        for (BrokerCall call : calls) {
-            FetchResponse response = call.getResponse(FetchResponse.class);
-            response.error().maybeThrow();
-            for (var topic : response.data().responses()) {
-                if (topic.topicId().equals(Uuid.ZERO_UUID)) {
-                    throw new LogException(
-                            Reason.REFUSED, "the broker does not fetch by topic ID; use Kafka 3.1 or later", null);
-                }
-                topic.partitions()
-                        .forEach(partition ->
-                                responses.put(new PartitionId(topic.topicId(), partition.partitionIndex()), partition));
-            }
-        }
-        return responses;
     }
 
     private FetchedRecords readPartition(PartitionFetch fetch, Map<PartitionId, PartitionData> responses) {
@@ -208,6 +175,9 @@ final class KafkaLogReader implements LogReader {
         PartitionData response = Objects.requireNonNull(responses.get(id), "the fetch response omits a partition");
         checkResponse(fetch, response);
         CommittedBatches committed = CommittedBatches.parseResponse(response, fetch.offset());
+        if (committed.hasGap() && fetch.requiresAllRecords()) {
+            checkNotCompacted(fetch);
+        }
         if (committed.nextOffset() > fetch.offset()) {
             brokersWithRecords.add(findLeader(fetch).broker());
             positions.put(id, new ReadPosition(committed.nextOffset(), committed.lastLeaderEpoch()));
@@ -222,6 +192,22 @@ final class KafkaLogReader implements LogReader {
                 committed.nextOffset(),
                 response.highWatermark(),
                 committed.lastLeaderEpoch());
+    }
+
+    /** The gaps in a topic that is no longer compacted are the same for every reader. */
+    private void checkNotCompacted(PartitionFetch fetch) {
+        String topic = fetch.partition().topic();
+        if (new TopicClient(session, topic)
+                .describeTopic()
+                .filter(TopicDescription::compacted)
+                .isPresent()) {
+            throw new LogException(
+                    Reason.DATA_MISSING,
+                    topic,
+                    "compaction has removed records at or after " + describeFetch(fetch)
+                            + "; set cleanup.policy=delete on the topic",
+                    null);
+        }
     }
 
     private void checkResponse(PartitionFetch fetch, PartitionData response) {

@@ -19,6 +19,12 @@ import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.ReceiveArena;
 import io.bullpen.kafka.client.RetryPolicy;
+import io.bullpen.kafka.producer.CommitWaiter;
+import io.bullpen.kafka.producer.WriterFencer;
+import io.bullpen.kafka.topic.OffsetLister;
+import io.bullpen.kafka.topic.TopicClient;
+import io.bullpen.kafka.topic.TopicCorrector;
+import io.bullpen.kafka.topic.TopicCreator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,7 +50,6 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.config.provider.EnvVarConfigProvider;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.apache.kafka.common.memory.MemoryPool;
@@ -52,9 +57,6 @@ import org.apache.kafka.common.record.internal.CompressionType;
 
 /** The {@link LogService} of a Kafka cluster. */
 public final class KafkaLogService implements LogService {
-    /** A record of 8 MiB and the framing of its batch. */
-    private static final int MAX_MESSAGE_BYTES = (8 << 20) + (64 << 10);
-
     /** Writers use only topics that {@link #createTopic} has created. */
     private static final int WRITER_BATCH_BYTES = 4000 << 10;
 
@@ -160,12 +162,23 @@ public final class KafkaLogService implements LogService {
                 });
     }
 
+    /**
+     * Gives the topics whose names start with {@code prefix} enough replicas, the settings that keep acknowledged records,
+     * and their {@code requiredSettings}. Completes when the new replicas are in sync, which can take long.
+     */
+    public CompletableFuture<Void> correctTopics(
+            String prefix, Function<String, Map<String, String>> requiredSettings) {
+        return callOnIdleSession("correct the topics", _ -> {
+                    new TopicCorrector(admin, prefix, requiredSettings).correctTopics();
+                    return prefix;
+                })
+                .thenAccept(_ -> {});
+    }
+
     @Override
     public CompletableFuture<Void> createTopic(
             String topic, int partitionCount, Map<String, String> topicConfiguration) {
-        Map<String, String> settings = new HashMap<>(topicConfiguration);
-        settings.putIfAbsent(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(MAX_MESSAGE_BYTES));
-        return topicCreator.createTopic(topic, partitionCount, settings);
+        return topicCreator.createTopic(topic, partitionCount, topicConfiguration);
     }
 
     @Override
@@ -197,16 +210,24 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
+    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
         // A broker handles the requests of one connection one at a time, and each is a replicated write.
         int groupSize = transactionalIds.size() / MAX_IDLE_SESSION_COUNT + 1;
         return CompletableFuture.allOf(transactionalIds.stream()
                 .gather(Gatherers.windowFixed(groupSize))
                 .map(ids -> callOnIdleSession("fence the writers " + ids, session -> {
-                    new WriterFencer(session).fenceWriters(ids);
+                    new WriterFencer(session, atomicTopics).fenceWriters(ids);
                     return ids;
                 }))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitCommits(List<String> transactionalIds) {
+        return CompletableFuture.allOf(callOnIdleSession("wait for open transactions", session -> {
+            new CommitWaiter(session).awaitCommits(transactionalIds);
+            return transactionalIds;
+        }));
     }
 
     @Override

@@ -25,11 +25,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
@@ -145,20 +142,6 @@ class BrokerFailureTest {
     }
 
     @Test
-    void refusesTransactionVersionOne() throws Exception {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1));
-                var admin = cluster.openAdmin()) {
-            var downgrade = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
-            admin.updateFeatures(Map.of("transaction.version", downgrade), new UpdateFeaturesOptions())
-                    .all()
-                    .get();
-            // The broker applies metadata in order, so it has the downgrade once it has this topic.
-            cluster.createPartition("later");
-            assertFails(cluster.log.openWriter("old"), Reason.REFUSED, "transaction.version=1", "upgrade");
-        }
-    }
-
-    @Test
     void completesTransactionInPartitionThatHadNoLeaderAtItsCommit() throws Exception {
         try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3));
                 var producer = beginTransactionInNewTopic(cluster, "offline", List.of(0))) {
@@ -222,35 +205,6 @@ class BrokerFailureTest {
             }
 
             assertThat(cluster.readValues(partition)).containsExactly("copy");
-        }
-    }
-
-    @Test
-    @Timeout(1800)
-    @EnabledIfSystemProperty(
-            named = "bullpen.slowTests",
-            matches = "true",
-            disabledReason = "commits 33,000 transactions")
-    void changesProducerIdWhenTheEpochOverflows() throws Exception {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3));
-                var admin = cluster.openAdmin()) {
-            List<LogPartition> partitions = cluster.createPartitions("epochs", 3);
-            LogWriter writer = cluster.log.openWriter("epochs").join();
-            long firstId = admin.describeTransactions(List.of("epochs"))
-                    .description("epochs")
-                    .get()
-                    .producerId();
-            List<String> values =
-                    IntStream.range(0, 33_000).mapToObj(Integer::toString).toList();
-            values.forEach(value ->
-                    writer.commit(encodeForEach(partitions, List.of(value))).join());
-            assertThat(admin.describeTransactions(List.of("epochs"))
-                            .description("epochs")
-                            .get()
-                            .producerId())
-                    .isNotEqualTo(firstId);
-            partitions.forEach(
-                    partition -> assertThat(cluster.readValues(partition)).isEqualTo(values));
         }
     }
 

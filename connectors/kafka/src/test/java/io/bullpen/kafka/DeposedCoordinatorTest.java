@@ -6,6 +6,7 @@ import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerHealth;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.RetryPolicy;
+import io.bullpen.kafka.producer.TransactionCoordinatorClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ class DeposedCoordinatorTest {
         sessions.add(session);
         var client = new TransactionCoordinatorClient(session, "writer");
         return () -> session.submitOperation(
-                "commit", () -> client.commitTransaction(new ProducerIdentity("writer", 7, (short) 1)));
+                "commit", () -> client.commitTransaction(new ProducerIdentity("writer", 7, (short) 1, false)));
     }
 
     private ApiMessage buildResponse(ApiKeys request, int brokerId) {

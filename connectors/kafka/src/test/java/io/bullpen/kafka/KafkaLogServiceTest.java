@@ -208,8 +208,8 @@ class KafkaLogServiceTest {
         LogWriter second = log.openWriter("fenced").join();
         assertFails(commitValue(first, partition, "stale"), Reason.FENCED, "\"fenced\"");
         commitValue(second, partition, "second").join();
-        log.fenceWriters(List.of("fenced", "never-used")).join();
-        log.fenceWriters(List.of()).join();
+        log.fenceWriters(List.of("fenced", "never-used"), List.of("fencing")).join();
+        log.fenceWriters(List.of(), List.of()).join();
         assertFails(commitValue(second, partition, "stale"), Reason.FENCED, "\"fenced\"");
         assertThat(cluster.readValues(partition)).containsExactly("first", "second");
     }

@@ -8,6 +8,8 @@ import io.bullpen.broker.BrokerSettings;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.kafka.client.BrokerHealth;
+import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +25,14 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -63,6 +70,23 @@ final class TestCluster implements AutoCloseable {
                 getAddresses(), properties, new RetryPolicy(Duration.ofSeconds(60), Duration.ofMillis(300)));
     }
 
+    /** Returns a session that the calling thread uses directly. */
+    BrokerSession openSession() {
+        var configuration = new AdminClientConfig(addAddresses(Map.of()));
+        return new BrokerSession(
+                configuration,
+                new RetryPolicy(Duration.ofSeconds(60), Duration.ofSeconds(5)),
+                new BrokerHealth(configuration),
+                MemoryPool.NONE,
+                _ -> {});
+    }
+
+    /** Returns when every broker has applied the changes that the controller has acknowledged. */
+    void awaitMetadata() {
+        // A broker applies metadata in order, so it has those changes once it has a later topic.
+        createPartition("later-" + Uuid.randomUuid());
+    }
+
     Admin openAdmin() {
         return Admin.create(addAddresses(Map.of()));
     }
@@ -75,6 +99,14 @@ final class TestCluster implements AutoCloseable {
         Map<String, Object> result = new HashMap<>(properties);
         result.put("bootstrap.servers", getAddresses());
         return result;
+    }
+
+    Map<String, String> readSettings(String topic) throws Exception {
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        try (var admin = openAdmin()) {
+            return admin.describeConfigs(List.of(resource)).all().get().get(resource).entries().stream()
+                    .collect(Collectors.toMap(ConfigEntry::name, entry -> String.valueOf(entry.value())));
+        }
     }
 
     List<LogPartition> createPartitions(String topic, int partitionCount) {

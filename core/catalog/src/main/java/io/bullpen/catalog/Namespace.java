@@ -50,6 +50,11 @@ public record Namespace(String prefix) {
         return prefix + ".archive." + dataflowId;
     }
 
+    /** Returns true if a recovery reads the state or the input of a dataflow from {@code topic}. */
+    public boolean isDataflowTopic(String topic) {
+        return topic.startsWith(prefix + ".checkpoints.") || topic.startsWith(prefix + ".archive.");
+    }
+
     public String getCatalogWriterId() {
         return prefix + ".catalog";
     }

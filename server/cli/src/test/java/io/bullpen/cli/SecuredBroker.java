@@ -2,6 +2,7 @@ package io.bullpen.cli;
 
 import io.bullpen.broker.Broker;
 import io.bullpen.broker.BrokerSettings;
+import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.security.CredentialsGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -96,6 +97,16 @@ final class SecuredBroker implements AutoCloseable {
             while (!admin.describeAcls(AclBindingFilter.ANY).values().get().containsAll(bindings)) {
                 Thread.sleep(10);
             }
+        }
+    }
+
+    /** Returns once {@code topic} has the given {@code retention.ms}. */
+    void setRetention(String topic, String retentionMillis) {
+        Map<String, String> properties = new HashMap<>(listPublicProperties());
+        properties.put("sasl.jaas.config", formatLogin("admin"));
+        try (var log = new KafkaLogService(getAddress(), properties)) {
+            log.correctTopics(topic, _ -> Map.of("retention.ms", retentionMillis))
+                    .join();
         }
     }
 

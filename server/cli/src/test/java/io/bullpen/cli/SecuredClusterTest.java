@@ -73,6 +73,11 @@ class SecuredClusterTest {
                 .assertFailure("[DELETE]", "staging.catalog");
 
         broker.grantOperations(TOPIC, "staging.", DELETE);
+        broker.setRetention("staging.catalog", "86400000");
+        CommandResult.runOnCluster(cluster.directory(), start + " --workers 0")
+                .assertFailure("retention.ms=-1", "staging.catalog", "--unsafe-topics keep");
+
+        broker.setRetention("staging.catalog", "-1");
         assertThat(cluster.runCommand(start + " --workers 2")).contains("https://");
     }
 

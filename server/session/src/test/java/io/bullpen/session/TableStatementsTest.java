@@ -7,6 +7,7 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.StreamTiming;
 import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.SqlState;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,14 @@ class TableStatementsTest extends SessionFixture {
                         + " WITH ('topic' = 'quotes', 'format' = 'json')",
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "cleanup.policy=delete");
+    }
+
+    @Test
+    void reportsSettingsThatTheSourceTopicLacks() throws Exception {
+        topics.setMissingSafeguards(List.of("replication.factor=3", "min.insync.replicas=2"));
+        execute(CREATE_TRADES);
+        assertThat(notices)
+                .anyMatch(notice -> notice.contains("set replication.factor=3, min.insync.replicas=2 on the topic"));
     }
 
     @Test

@@ -33,6 +33,7 @@ public final class SimulatedLog {
     private final Map<String, Producer> producers = new HashMap<>();
     private final Map<String, Long> retentionMillisByTopic = new HashMap<>();
     private final Set<String> readOnlyTopics = new HashSet<>();
+    private List<String> missingSafeguards = List.of();
     private int maxMarkerDelayMillis = 20;
     private double failureProbability;
     private long nextId;
@@ -69,6 +70,11 @@ public final class SimulatedLog {
     /** Changes only the description of the topic: no record is removed. */
     public void markCompacted(String name) {
         topics.computeIfPresent(name, (_, topic) -> new Topic(topic.id(), topic.partitions(), /* compacted= */ true));
+    }
+
+    /** Sets the {@link TopicDescription#missingSafeguards} of every topic. */
+    public void setMissingSafeguards(List<String> missingSafeguards) {
+        this.missingSafeguards = missingSafeguards;
     }
 
     /** Grants or revokes the permission of transactional writers for topic {@code name}. */
@@ -154,7 +160,8 @@ public final class SimulatedLog {
                         topic.partitions().size(),
                         /* logAppendTime= */ true,
                         topic.compacted(),
-                        retentionMillisByTopic.getOrDefault(name, -1L)));
+                        retentionMillisByTopic.getOrDefault(name, -1L),
+                        missingSafeguards));
     }
 
     List<SimulatedPartition> getPartitions(String name) {

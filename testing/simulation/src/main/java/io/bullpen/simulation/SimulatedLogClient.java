@@ -60,10 +60,16 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
-    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
+    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
         return CompletableFuture.allOf(transactionalIds.stream()
                 .map(id -> sendRequest(() -> log.replaceProducer(id)))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Simulated transactions are always atomic, so fencing needs none of their records. */
+    @Override
+    public CompletableFuture<Void> awaitCommits(List<String> transactionalIds) {
+        return CompletableFuture.allOf();
     }
 
     @Override

@@ -19,8 +19,9 @@ import org.apache.kafka.common.requests.FetchResponse;
  *
  * @param nextOffset the offset after the last complete batch of any kind
  * @param lastLeaderEpoch the leader epoch of that batch, or -1 if there is none
+ * @param hasGap true if an offset has no record, which only compaction causes
  */
-public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int lastLeaderEpoch) {
+public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int lastLeaderEpoch, boolean hasGap) {
     /** Verifies and filters the response to a {@code read_committed} fetch from {@code fetchOffset}. */
     public static CommittedBatches parseResponse(PartitionData response, long fetchOffset) {
         MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(response);
@@ -29,6 +30,7 @@ public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int
                 Objects.<List<AbortedTransaction>>requireNonNullElse(response.abortedTransactions(), List.of()));
         List<IncomingBatch> batches = new ArrayList<>();
         long nextOffset = fetchOffset;
+        boolean hasGap = false;
         int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
         int batchEnd = buffer.arrayOffset() + buffer.position();
         for (RecordBatch batch : records.batches()) {
@@ -46,9 +48,11 @@ public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int
                 batches.add(new IncomingBatch(
                         header, new ByteSlice(buffer.array(), payloadStart, batchEnd - payloadStart)));
             }
+            hasGap |= header.baseOffset() > nextOffset
+                    || header.baseOffset() + header.countOrNull() < header.nextOffset();
             nextOffset = header.nextOffset();
             lastLeaderEpoch = header.partitionLeaderEpoch();
         }
-        return new CommittedBatches(batches, nextOffset, lastLeaderEpoch);
+        return new CommittedBatches(batches, nextOffset, lastLeaderEpoch, hasGap);
     }
 }

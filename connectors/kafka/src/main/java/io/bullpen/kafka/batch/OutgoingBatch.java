@@ -20,6 +20,13 @@ public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType 
     private static final int TRANSACTIONAL_FLAG = 0x10;
     private static final int ATTRIBUTES_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
 
+    /** Returns a batch with the records of {@code batch}, whose offsets must be consecutive. */
+    public static OutgoingBatch copyOf(RecordBatch batch) {
+        ByteBuffer buffer = ByteBuffer.allocate(batch.sizeInBytes());
+        batch.writeTo(buffer);
+        return new OutgoingBatch(buffer.flip(), batch.countOrNull(), batch.compressionType(), batch.maxTimestamp());
+    }
+
     /** Writes the header and returns the complete batch. */
     public MemoryRecords sealRecords(ProducerIdentity producer, int baseSequence) {
         buffer.duplicate()

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.Time;
@@ -128,6 +130,15 @@ public final class BrokerClient implements AutoCloseable {
     public int getFeatureLevel(String feature) {
         Map<String, Short> levels = apiVersions.getFinalizedFeaturesInfo().finalizedFeatures;
         return levels == null ? 0 : levels.getOrDefault(feature, (short) 0);
+    }
+
+    /** Returns true if every connected broker supports at least {@code version} of {@code request}. */
+    public boolean supportsVersion(ApiKeys request, int version) {
+        return connectionsByAddress.values().stream()
+                .map(connection -> apiVersions.get(connection.idString()))
+                .filter(Objects::nonNull)
+                .map(versions -> versions.apiVersion(request))
+                .allMatch(range -> range != null && range.maxVersion() >= version);
     }
 
     void resetTimeout() {

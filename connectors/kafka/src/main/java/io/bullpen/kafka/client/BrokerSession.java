@@ -1,15 +1,22 @@
 package io.bullpen.kafka.client;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 
@@ -65,6 +72,26 @@ public final class BrokerSession implements AutoCloseable {
 
     public <R extends AbstractResponse> R callAnyBroker(AbstractRequest.Builder<?> request, Class<R> responseType) {
         return client.executeCall(metadata.getAnyBroker(), request, responseType);
+    }
+
+    /** Any broker forwards such a request, except in a cluster with ZooKeeper, where one broker is the controller. */
+    public <R extends AbstractResponse> R callController(AbstractRequest.Builder<?> request, Class<R> responseType) {
+        R response = callAnyBroker(request, responseType);
+        Node controller = response.errorCounts().containsKey(Errors.NOT_CONTROLLER)
+                ? metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).controller()
+                : null;
+        return controller == null ? response : client.executeCall(controller, request, responseType);
+    }
+
+    /** Sends each broker the request for its argument, all at once, and throws unless all of them answer. */
+    public <A, R extends AbstractResponse> Map<Node, R> callEachBroker(
+            Map<Node, A> arguments, Function<A, AbstractRequest.Builder<?>> requestFactory, Class<R> responseType) {
+        List<BrokerCall> calls = new ArrayList<>();
+        arguments.forEach((broker, argument) -> calls.add(new BrokerCall(broker, requestFactory.apply(argument))));
+        client.executeCalls(calls);
+        Map<Node, R> responses = new LinkedHashMap<>();
+        calls.forEach(call -> responses.put(call.getBroker(), call.getResponse(responseType)));
+        return responses;
     }
 
     /** Applies the {@link RetryPolicy}, with new metadata for each retry. */

@@ -8,6 +8,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -33,6 +34,14 @@ public final class LogErrors {
                 failure);
     }
 
+    /** Throws the result of {@link #createTopicError} unless {@code errorCode} means success. */
+    public static void checkTopicError(short errorCode, String topic) {
+        Errors error = Errors.forCode(errorCode);
+        if (error != Errors.NONE) {
+            throw createTopicError(error, topic, "topic \"%s\": %s".formatted(topic, error.message()));
+        }
+    }
+
     /** Returns the exception for an {@code error} that a broker reported for {@code topic} or one of its partitions. */
     public static RuntimeException createTopicError(Errors error, String topic, String message) {
         return switch (error) {
@@ -51,6 +60,7 @@ public final class LogErrors {
             case InvalidConfigurationException _,
                     ConfigException _,
                     InvalidPartitionsException _,
+                    InvalidRequestException _,
                     PolicyViolationException _,
                     RecordTooLargeException _ -> Reason.REFUSED;
             default -> Reason.UNAVAILABLE;

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
@@ -73,12 +74,24 @@ public final class MetadataCache {
 
     /** Loads the leaders of {@code topic}, and returns its partitions in order, or none if it does not exist. */
     public List<LogPartition> loadPartitions(String topic) {
-        MetadataResponse response = fetchMetadata(getAnyBroker(), List.of(topic));
+        return loadPartitions(List.of(topic));
+    }
+
+    /** Loads the leaders of those {@code topics} that exist, and returns their partitions. */
+    public List<LogPartition> loadPartitions(List<String> topics) {
+        MetadataResponse response = fetchMetadata(getAnyBroker(), topics);
         storeLeaders(response);
-        return IntStream.range(
-                        0, response.data().topics().find(topic).partitions().size())
-                .mapToObj(index -> new LogPartition(topic, index))
+        return response.data().topics().stream()
+                .flatMap(topic -> IntStream.range(0, topic.partitions().size())
+                        .mapToObj(index -> new LogPartition(topic.name(), index)))
                 .toList();
+    }
+
+    /** Loads the leaders of {@code partitions}, and returns the partitions of each. */
+    public Map<Node, List<LogPartition>> groupByLeader(Collection<LogPartition> partitions) {
+        loadLeaders(partitions);
+        return partitions.stream()
+                .collect(Collectors.groupingBy(partition -> getLeader(partition).broker()));
     }
 
     /**
@@ -107,6 +120,7 @@ public final class MetadataCache {
     public MetadataResponse fetchMetadata(Node broker, List<String> topics) {
         MetadataResponse response = client.executeCall(
                 broker, MetadataRequest.Builder.forTopicNames(topics, false), MetadataResponse.class);
+        brokers = List.copyOf(response.brokers());
         health.recordMembers(broker, response.brokers());
         return response;
     }
@@ -140,12 +154,9 @@ public final class MetadataCache {
     }
 
     private void storeLeaders(MetadataResponse response) {
-        brokers = List.copyOf(response.brokers());
         for (var topic : response.data().topics()) {
-            Errors error = Errors.forCode(topic.errorCode());
-            if (error != Errors.NONE && error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
-                throw LogErrors.createTopicError(
-                        error, topic.name(), "topic \"%s\": %s".formatted(topic.name(), error.message()));
+            if (topic.errorCode() != Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+                LogErrors.checkTopicError(topic.errorCode(), topic.name());
             }
             for (var reported : topic.partitions()) {
                 LogPartition partition = new LogPartition(topic.name(), reported.partitionIndex());

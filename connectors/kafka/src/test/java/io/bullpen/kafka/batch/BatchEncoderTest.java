@@ -100,7 +100,7 @@ class BatchEncoderTest {
             for (OutgoingBatch batch :
                     Objects.requireNonNull(encoded.getBatches().get(PARTITION))) {
                 batchSizes.add(batch.buffer().limit());
-                batch.sealRecords(new ProducerIdentity(null, 1, (short) 0), 0)
+                batch.sealRecords(new ProducerIdentity(null, 1, (short) 0, false), 0)
                         .records()
                         .forEach(record -> decoded.add(record.value()));
             }

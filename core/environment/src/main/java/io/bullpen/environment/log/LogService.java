@@ -24,8 +24,18 @@ public interface LogService extends AutoCloseable {
     /** Deletes the records below {@code offset}. */
     CompletableFuture<Void> deleteRecords(LogPartition partition, long offset);
 
-    /** Ends the open transactions of {@code transactionalIds}, and makes their existing writers fail. */
-    CompletableFuture<Void> fenceWriters(List<String> transactionalIds);
+    /**
+     * Ends the open transactions of {@code transactionalIds}, and makes their existing writers fail. Afterwards each
+     * transaction is committed in all or none of {@code atomicTopics}, even if a crash of the log had split it. The check
+     * is cheapest if every transaction writes to the first of those topics.
+     */
+    CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics);
+
+    /**
+     * Completes when {@link #fenceWriters} no longer needs any record that {@code transactionalIds} wrote before this
+     * call. Fails if one of those writers has failed and is not fenced yet.
+     */
+    CompletableFuture<Void> awaitCommits(List<String> transactionalIds);
 
     LogReader openReader();
 

@@ -54,8 +54,13 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds) {
-        return home.fenceWriters(transactionalIds);
+    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+        return home.fenceWriters(transactionalIds, atomicTopics);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitCommits(List<String> transactionalIds) {
+        return home.awaitCommits(transactionalIds);
     }
 
     @Override
@@ -136,7 +141,8 @@ public final class RoutingLogService implements LogService {
                             request.topicId(),
                             request.offset(),
                             request.maxBytes(),
-                            request.lastLeaderEpoch()))
+                            request.lastLeaderEpoch(),
+                            request.requiresAllRecords()))
                     .toList();
         }
     }

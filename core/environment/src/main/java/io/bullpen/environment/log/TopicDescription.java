@@ -1,5 +1,7 @@
 package io.bullpen.environment.log;
 
+import java.util.List;
+
 /**
  * The identity and size of a topic.
  *
@@ -7,6 +9,12 @@ package io.bullpen.environment.log;
  * @param logAppendTime true if the broker assigns record timestamps
  * @param compacted true if the broker removes a record when a later one has its key
  * @param retentionMillis the age at which the broker may delete a record, or -1 for no limit
+ * @param missingSafeguards the settings, as {@code name=value}, without which a failure can lose acknowledged records
  */
 public record TopicDescription(
-        String id, int partitionCount, boolean logAppendTime, boolean compacted, long retentionMillis) {}
+        String id,
+        int partitionCount,
+        boolean logAppendTime,
+        boolean compacted,
+        long retentionMillis,
+        List<String> missingSafeguards) {}

@@ -29,6 +29,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Mixin
     private EngineNodeOptions node = new EngineNodeOptions();
 
+    @Mixin
+    private KafkaAccessCheck accessCheck = new KafkaAccessCheck();
+
     @Option(names = "--sql-port", paramLabel = "PORT", description = "The port for PostgreSQL clients.")
     private int sqlPort = 7400;
 
@@ -43,7 +46,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         String host = lifecycle.getHost();
         Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(sqlPort, httpPort, node.getPort());
-        node.checkKafkaAccess();
+        node.checkKafkaAccess(accessCheck);
         NodeEnvironment environment = node.openEnvironment(host, credentials);
         String id = node.resolveId(environment);
         Coordinator coordinator =

@@ -6,7 +6,6 @@ import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.Transport;
 import io.bullpen.exchange.transport.NettyTransport;
 import io.bullpen.exchange.transport.TransportSettings;
-import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,10 +56,8 @@ final class EngineNodeOptions {
         return Credentials.readDirectory(credentialsDirectory);
     }
 
-    void checkKafkaAccess() throws IOException, InterruptedException {
-        try (KafkaLogService log = kafka.connectLog()) {
-            KafkaAccessCheck.checkAccess(log, kafka.getNamespace());
-        }
+    void checkKafkaAccess(KafkaAccessCheck check) throws IOException, InterruptedException {
+        check.checkAccess(kafka.connectLog(), kafka.getNamespace());
     }
 
     /** Opens resources that last as long as the process. */

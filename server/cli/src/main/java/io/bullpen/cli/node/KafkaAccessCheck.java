@@ -3,39 +3,104 @@ package io.bullpen.cli.node;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.CommandException;
 import io.bullpen.cluster.coordinator.SystemTopics;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.KafkaLogService;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
 
-/** Finds a missing permission or broker feature at start-up, and not when a statement or a failover first needs it. */
+/**
+ * Finds a missing permission or broker feature at start-up, and not when a statement or a failover first needs it. It
+ * also corrects Bullpen's topics if their settings can lose data.
+ */
 final class KafkaAccessCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(KafkaAccessCheck.class);
     private static final int TIMEOUT_SECONDS = 10;
+    private static final String TRANSACTION_TOPIC = "__transaction_state";
 
-    private KafkaAccessCheck() {}
+    @Option(
+            names = "--unsafe-topics",
+            paramLabel = "ACTION",
+            description = "What to do with existing topics of Bullpen whose settings can lose data: correct or keep.")
+    private UnsafeTopicAction unsafeTopicAction = UnsafeTopicAction.CORRECT;
 
-    /** Fails only on a refusal, because a node must be able to start while Kafka is degraded. */
-    static void checkAccess(KafkaLogService log, Namespace namespace) {
-        try {
-            SystemTopics.createClusterTopics(log, namespace)
-                    .thenCompose(_ ->
-                            log.checkPermissions(namespace.getCatalogPartition().topic()))
-                    .thenCompose(_ -> log.openWriter(namespace.prefix() + ".access-check"))
-                    .thenAccept(LogWriter::close)
-                    .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .join();
-        } catch (CompletionException failure) {
-            if (failure.getCause() instanceof LogException error && error.getReason() == LogException.Reason.REFUSED) {
-                throw new CommandException(
-                        "%s (Bullpen needs all operations on the topics and transactional IDs that begin with \"%s.\")"
-                                .formatted(error.getMessage(), namespace.prefix()),
-                        error);
-            }
-            LOGGER.warn("Could not check the Kafka permissions: {}", failure.getMessage());
+    private enum UnsafeTopicAction {
+        CORRECT,
+        KEEP
+    }
+
+    /**
+     * Fails only on a refusal, because a node must be able to start while Kafka is degraded. The correction continues
+     * in the background, and then closes {@code log}.
+     */
+    void checkAccess(KafkaLogService log, Namespace namespace) {
+        CompletableFuture<Void> access = SystemTopics.createClusterTopics(log, namespace)
+                .thenCompose(_ ->
+                        log.checkPermissions(namespace.getCatalogPartition().topic()))
+                .thenCompose(_ -> log.openWriter(namespace.prefix() + ".access-check"))
+                .thenAccept(LogWriter::close);
+        CompletableFuture<Void> correction =
+                access.exceptionally(_ -> null).thenCompose(_ -> correctTopics(log, namespace));
+        var _ = correction.thenCompose(_ -> checkTransactionTopic(log)).whenComplete((_, _) -> log.close());
+        CompletableFuture<Void> timedCorrection = correction.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        awaitUnlessDegraded(
+                access.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS),
+                "Bullpen needs all operations on the topics and transactional IDs that begin with \"%s.\""
+                        .formatted(namespace.prefix()));
+        awaitUnlessDegraded(
+                timedCorrection,
+                "make that change to Bullpen's topics yourself, grant the permission, or accept the risk of data loss with --unsafe-topics keep");
+    }
+
+    /** Repeats the correction until Kafka completes or refuses it. */
+    private CompletableFuture<Void> correctTopics(KafkaLogService log, Namespace namespace) {
+        if (unsafeTopicAction == UnsafeTopicAction.KEEP) {
+            return CompletableFuture.allOf();
         }
+        return log.correctTopics(namespace.prefix() + ".", topic -> SystemTopics.getRequiredSettings(namespace, topic))
+                .exceptionallyCompose(failure -> {
+                    LOGGER.warn(
+                            "The settings of Bullpen's topics may be unsafe: {}",
+                            Scope.unwrapFailure(failure).getMessage());
+                    return isRefusal(failure)
+                            ? CompletableFuture.failedFuture(failure)
+                            : CompletableFuture.allOf()
+                                    .thenComposeAsync(
+                                            _ -> correctTopics(log, namespace),
+                                            CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS));
+                });
+    }
+
+    /** Fails without effect if the principal may not describe that topic. */
+    private static CompletableFuture<Void> checkTransactionTopic(KafkaLogService log) {
+        return log.describeTopic(TRANSACTION_TOPIC)
+                .thenAccept(description -> description
+                        .map(TopicDescription::missingSafeguards)
+                        .filter(missing -> !missing.isEmpty())
+                        .ifPresent(missing -> LOGGER.warn(
+                                "Kafka can lose commits, because its topic {} lacks {}", TRANSACTION_TOPIC, missing)));
+    }
+
+    private static void awaitUnlessDegraded(CompletableFuture<Void> check, String advice) {
+        try {
+            check.join();
+        } catch (CompletionException failure) {
+            if (isRefusal(failure)) {
+                throw new CommandException(
+                        "%s (%s)".formatted(Scope.unwrapFailure(failure).getMessage(), advice), failure);
+            }
+            LOGGER.warn("Starting before the check of Kafka has completed: {}", failure.getMessage());
+        }
+    }
+
+    private static boolean isRefusal(Throwable failure) {
+        return Scope.unwrapFailure(failure) instanceof LogException error
+                && error.getReason() == LogException.Reason.REFUSED;
     }
 }

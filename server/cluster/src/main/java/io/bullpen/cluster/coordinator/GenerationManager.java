@@ -239,7 +239,7 @@ final class GenerationManager {
         LogService log = environment.log();
         return next.tasks().isEmpty()
                 ? SystemTopics.createCheckpointTopic(log, environment.namespace(), dataflow.id())
-                : log.fenceWriters(listWriterIds(dataflow.id(), next));
+                : new GenerationWriters(log, environment.namespace()).fenceWriters(writer.getCatalog(), dataflow);
     }
 
     private CompletableFuture<List<CatalogChange>> prepareActivation(
@@ -274,15 +274,5 @@ final class GenerationManager {
         return CompletableFuture.completedFuture(List.of(
                 new DataflowChange.ActivateGeneration(SlotChanges.NO_TASKS, next.recovery()).forDataflow(dataflow.id()),
                 new DataflowChange.SetError(String.valueOf(failure.getMessage())).forDataflow(dataflow.id())));
-    }
-
-    private List<String> listWriterIds(int dataflowId, Generation next) {
-        int lastActive = next.recovery().generationNumber();
-        List<String> ids = new ArrayList<>();
-        for (int task = 0; task < next.tasks().size(); task++) {
-            ids.add(environment.namespace().getOutputWriterId(dataflowId, lastActive, task));
-            ids.add(environment.namespace().getStateWriterId(dataflowId, lastActive, task));
-        }
-        return ids;
     }
 }

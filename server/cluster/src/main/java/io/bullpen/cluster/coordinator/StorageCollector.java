@@ -84,6 +84,7 @@ final class StorageCollector {
                         .flatMap(id -> Stream.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id)))
                         .map(log::deleteTopic)
                         .toList())
+                .thenCompose(_ -> new GenerationWriters(log, namespace).awaitCommits(writer.getCatalog()))
                 .thenComposeAsync(
                         _ -> copies.records().length() == 0 ? CompletableFuture.allOf() : writer.commitChunk(copies),
                         term)

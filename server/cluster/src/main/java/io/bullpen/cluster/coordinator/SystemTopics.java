@@ -35,6 +35,14 @@ public final class SystemTopics {
                 log.createTopic(namespace.getLeasePartition().topic(), 1, shortLived));
     }
 
+    /** Returns the settings of {@code topic} without which Kafka would delete records that a recovery needs. */
+    public static Map<String, String> getRequiredSettings(Namespace namespace, String topic) {
+        boolean permanent = topic.equals(namespace.getCatalogPartition().topic())
+                || topic.equals(namespace.getPositionPartition().topic())
+                || namespace.isDataflowTopic(topic);
+        return permanent ? PERMANENT : Map.of();
+    }
+
     static CompletableFuture<Void> createCheckpointTopic(LogService log, Namespace namespace, int dataflowId) {
         return log.createTopic(
                 namespace.getCheckpointTopic(dataflowId),

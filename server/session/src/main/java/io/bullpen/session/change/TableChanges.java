@@ -92,6 +92,14 @@ final class TableChanges {
                     "the topic of table \"%s\" is compacted, so a recovery could read fewer records than the first run; set cleanup.policy=delete on the topic"
                             .formatted(table.name()));
         }
+        if (!topic.missingSafeguards().isEmpty()) {
+            context.notices()
+                    .accept(
+                            "the failure of a broker can lose acknowledged records of topic \"%s\", which stops its queries; set %s on the topic"
+                                    .formatted(
+                                            RemoteTopic.extractName(table.topic()),
+                                            String.join(", ", topic.missingSafeguards())));
+        }
         StreamEntry entry = new StreamEntry(
                 bindPartitionCount(table, topic.partitionCount()),
                 applyOptions(StreamTiming.DEFAULT, table.options()),

@@ -1,4 +1,4 @@
-package io.bullpen.kafka;
+package io.bullpen.kafka.topic;
 
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.client.BrokerClient;
@@ -20,38 +20,43 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Describes or deletes a topic, on the session's thread. The admin client would also ask a broker that is cut off. */
-record TopicClient(BrokerSession session, String topic) {
-    Optional<TopicDescription> describeTopic() {
+public record TopicClient(BrokerSession session, String topic) {
+    public Optional<TopicDescription> describeTopic() {
         return session.callWithRetries(() -> {
             Node broker = session.getMetadata().getAnyBroker();
-            var metadata = session.getMetadata()
-                    .fetchMetadata(broker, List.of(topic))
-                    .data()
-                    .topics()
-                    .find(topic);
+            MetadataResponse response = session.getMetadata().fetchMetadata(broker, List.of(topic));
+            var metadata = response.data().topics().find(topic);
             if (!checkExistence(metadata.errorCode())) {
                 return Optional.empty();
             }
             Map<String, String> settings = readSettings(broker);
+            int replicaCount = metadata.partitions().stream()
+                    .mapToInt(partition -> partition.replicaNodes().size())
+                    .min()
+                    .orElseThrow();
             return Optional.of(new TopicDescription(
                     metadata.topicId().toString(),
                     metadata.partitions().size(),
                     TimestampType.LOG_APPEND_TIME.name.equals(settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG)),
                     settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
                             .contains(TopicConfig.CLEANUP_POLICY_COMPACT),
-                    Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1"))));
+                    Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1")),
+                    new TopicDurability(replicaCount, settings)
+                            .listMissingSafeguards(response.brokers().size())));
         });
     }
 
     /** Returns false if the topic does not exist. */
-    boolean deleteTopic() {
+    public boolean deleteTopic() {
         var request = new DeleteTopicsRequestData()
                 .setTopics(List.of(new DeleteTopicsRequestData.DeleteTopicState().setName(topic)))
                 .setTimeoutMs(BrokerClient.REQUEST_TIMEOUT_MILLIS);
         return session.callWithRetries(() -> checkExistence(
-                session.callAnyBroker(new DeleteTopicsRequest.Builder(request), DeleteTopicsResponse.class)
+                session.callController(new DeleteTopicsRequest.Builder(request), DeleteTopicsResponse.class)
                         .data()
                         .responses()
                         .find(topic)
@@ -62,10 +67,7 @@ record TopicClient(BrokerSession session, String topic) {
         var resource = new DescribeConfigsResource()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName(topic)
-                .setConfigurationKeys(List.of(
-                        TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
-                        TopicConfig.CLEANUP_POLICY_CONFIG,
-                        TopicConfig.RETENTION_MS_CONFIG));
+                .setConfigurationKeys(null);
         var request =
                 new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData().setResources(List.of(resource)));
         var result = session.getClient()
@@ -75,6 +77,8 @@ record TopicClient(BrokerSession session, String topic) {
                 .getFirst();
         Errors.forCode(result.errorCode()).maybeThrow();
         return result.configs().stream()
+                .filter(entry -> TopicDurability.isConfigured(
+                        entry.name(), entry.value(), entry.configSource() == ConfigSource.DEFAULT_CONFIG.id()))
                 .collect(Collectors.toMap(DescribeConfigsResourceResult::name, DescribeConfigsResourceResult::value));
     }
 

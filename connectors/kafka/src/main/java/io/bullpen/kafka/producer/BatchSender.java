@@ -1,8 +1,7 @@
-package io.bullpen.kafka;
+package io.bullpen.kafka.producer;
 
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.kafka.batch.BatchSet;
 import io.bullpen.kafka.batch.OutgoingBatch;
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerCall;
@@ -38,7 +37,7 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * that is not acknowledged is sent again with the same sequence number, together with its successors, and the broker
  * answers a duplicate with the offset of the original.
  */
-final class BatchSender {
+public final class BatchSender {
     /** A broker recognizes duplicates among this many of a producer's latest batches in a partition. */
     private static final int MAX_BATCHES_IN_FLIGHT = 5;
 
@@ -62,15 +61,14 @@ final class BatchSender {
         }
     }
 
-    BatchSender(BrokerSession session, ProducerIdentity producer) {
+    public BatchSender(BrokerSession session, ProducerIdentity producer) {
         this.session = session;
         this.producer = producer;
     }
 
-    /** Returns the offsets that each partition's batches span. */
-    Map<LogPartition, OffsetRange> sendBatches(BatchSet batches) {
+    /** Empties {@code pending}, and returns the offsets that each partition's batches span. */
+    public Map<LogPartition, OffsetRange> sendBatches(Map<LogPartition, Deque<OutgoingBatch>> pending) {
         Map<LogPartition, OffsetRange> offsets = new LinkedHashMap<>();
-        Map<LogPartition, Deque<OutgoingBatch>> pending = batches.getBatches();
         while (!pending.isEmpty()) {
             session.runWithRetries(() -> sendRound(pending, offsets));
         }
@@ -153,7 +151,7 @@ final class BatchSender {
                             .setIndex(delivery.partition().index())
                             .setRecords(delivery.batch().sealRecords(producer, delivery.sequence())));
         }
-        return new BrokerCall(request.broker, ProduceRequest.builder(data));
+        return new BrokerCall(request.broker, ProduceRequest.builder(data, producer.legacyProtocol()));
     }
 
     private static long readBaseOffset(BrokerCall call, Delivery delivery) {

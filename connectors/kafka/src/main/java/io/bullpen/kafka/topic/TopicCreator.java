@@ -1,4 +1,4 @@
-package io.bullpen.kafka;
+package io.bullpen.kafka.topic;
 
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.client.BrokerCall;
@@ -7,6 +7,7 @@ import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MetadataCache;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,7 @@ import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
@@ -28,32 +28,27 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Creates topics and waits until they are usable. Calls that arrive during one request share the next. */
-final class TopicCreator {
+public final class TopicCreator {
     /** A controller accepts at most 10,000 partitions in one request. */
     private static final int MAX_TOPICS_PER_REQUEST = 32;
 
     private final BrokerSession session;
+    private final TopicNegotiator negotiator;
     private final BlockingQueue<Creation> queue = new LinkedBlockingQueue<>();
 
-    private record Creation(CreatableTopic topic, CompletableFuture<Void> result) {
+    private record Creation(String topic, TopicLayout layout, CompletableFuture<Void> result) {
         void onFailure(Throwable failure) {
-            result.completeExceptionally(
-                    LogErrors.translateFailure("create topic \"%s\"".formatted(topic.name()), failure));
+            result.completeExceptionally(LogErrors.translateFailure("create topic \"%s\"".formatted(topic), failure));
         }
     }
 
-    TopicCreator(BrokerSession session) {
+    public TopicCreator(BrokerSession session) {
         this.session = session;
+        negotiator = new TopicNegotiator(session);
     }
 
-    CompletableFuture<Void> createTopic(String name, int partitionCount, Map<String, String> settings) {
-        CreatableTopic topic = new CreatableTopic()
-                .setName(name)
-                .setNumPartitions(partitionCount)
-                .setReplicationFactor(CreateTopicsRequest.NO_REPLICATION_FACTOR);
-        settings.forEach((key, value) ->
-                topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
-        Creation creation = new Creation(topic, new CompletableFuture<>());
+    public CompletableFuture<Void> createTopic(String name, int partitionCount, Map<String, String> settings) {
+        Creation creation = new Creation(name, new TopicLayout(partitionCount, settings), new CompletableFuture<>());
         queue.add(creation);
         return session.submitOperation("create a topic", () -> {
                     createQueuedTopics();
@@ -78,32 +73,46 @@ final class TopicCreator {
 
     /** Returns the topics that now exist, and fails the other creations. */
     private List<String> requestCreation(List<Creation> creations) {
-        var request = new CreateTopicsRequestData().setTimeoutMs(BrokerClient.REQUEST_TIMEOUT_MILLIS);
-        Set<String> topics = new LinkedHashSet<>();
+        Map<String, TopicLayout> layouts = new LinkedHashMap<>();
         for (Creation creation : creations) {
-            if (topics.add(creation.topic().name())) {
-                request.topics().add(creation.topic().duplicate());
-            }
+            layouts.computeIfAbsent(creation.topic(), topic -> negotiator.chooseLayout(topic, creation.layout()));
         }
-        var outcomes = session.callAnyBroker(new CreateTopicsRequest.Builder(request), CreateTopicsResponse.class)
-                .data()
-                .topics();
-        for (Creation creation : creations) {
-            var outcome = outcomes.find(creation.topic().name());
+        List<String> topics = new ArrayList<>();
+        for (CreatableTopicResult outcome : sendRequest(session, layouts, /* validateOnly= */ false)) {
             Errors error = Errors.forCode(outcome.errorCode());
-            if (error.exception() instanceof RetriableException) {
-                throw error.exception(outcome.errorMessage());
-            }
-            if (error == Errors.INVALID_REPLICATION_FACTOR) {
+            switch (error) {
+                case NONE, TOPIC_ALREADY_EXISTS -> topics.add(outcome.name());
                 // The missing brokers may be starting.
-                throw new NotEnoughReplicasException(outcome.errorMessage());
-            }
-            if (error != Errors.NONE && error != Errors.TOPIC_ALREADY_EXISTS) {
-                creation.onFailure(error.exception(outcome.errorMessage()));
-                topics.remove(outcome.name());
+                case INVALID_REPLICATION_FACTOR -> throw new NotEnoughReplicasException(outcome.errorMessage());
+                default ->
+                    creations.stream()
+                            .filter(creation -> creation.topic().equals(outcome.name()))
+                            .forEach(creation -> creation.onFailure(error.exception(outcome.errorMessage())));
             }
         }
-        return List.copyOf(topics);
+        return topics;
+    }
+
+    /** Returns the outcome for each topic of {@code layouts}, once none of them is a retriable error. */
+    static List<CreatableTopicResult> sendRequest(
+            BrokerSession session, Map<String, TopicLayout> layouts, boolean validateOnly) {
+        var request = new CreateTopicsRequestData()
+                .setTimeoutMs(BrokerClient.REQUEST_TIMEOUT_MILLIS)
+                .setValidateOnly(validateOnly);
+        layouts.forEach((topic, layout) -> request.topics().add(layout.buildRequest(topic)));
+        return session.callWithRetries(() -> {
+            var outcomes = List.copyOf(
+                    session.callController(new CreateTopicsRequest.Builder(request), CreateTopicsResponse.class)
+                            .data()
+                            .topics());
+            for (CreatableTopicResult outcome : outcomes) {
+                Errors error = Errors.forCode(outcome.errorCode());
+                if (error.exception() instanceof RetriableException) {
+                    throw error.exception(outcome.errorMessage());
+                }
+            }
+            return outcomes;
+        });
     }
 
     /** A leader lists a partition's offsets only after it has created its log. */

@@ -1,4 +1,4 @@
-package io.bullpen.kafka;
+package io.bullpen.kafka.topic;
 
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
@@ -22,26 +22,31 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** Lists a topic's offsets from confirmed leaders. The admin client would accept the answer of a deposed one. */
-record OffsetLister(BrokerSession session, String topic) {
+public record OffsetLister(BrokerSession session, String topic) {
     /** Runs on the session's thread. */
-    List<OffsetRange> listRanges() {
+    public List<OffsetRange> listRanges() {
         return session.callWithRetries(() -> {
             List<LogPartition> partitions = session.getMetadata().loadPartitions(topic);
             if (partitions.isEmpty()) {
                 throw new LogException(
                         LogException.Reason.DATA_MISSING, "topic \"%s\" does not exist".formatted(topic), null);
             }
-            if (!session.getMetadata().tryConfirmLeaders(partitions)) {
-                throw new NotEnoughReplicasException("fewer than half of the replicas answer");
-            }
-            // The ends are listed last, so that none is below its start.
-            var starts = listOffsets(session, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-            var ends = listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
-            return partitions.stream()
-                    .map(partition -> new OffsetRange(
-                            Objects.requireNonNull(starts.get(partition)), Objects.requireNonNull(ends.get(partition))))
-                    .toList();
+            return listConfirmedRanges(session, partitions);
         });
+    }
+
+    /** Makes one attempt to list the offsets of the loaded {@code partitions}, in their order. */
+    public static List<OffsetRange> listConfirmedRanges(BrokerSession session, List<LogPartition> partitions) {
+        if (!session.getMetadata().tryConfirmLeaders(partitions)) {
+            throw new NotEnoughReplicasException("fewer than half of the replicas answer");
+        }
+        // The ends are listed last, so that none is below its start.
+        var starts = listOffsets(session, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        var ends = listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+        return partitions.stream()
+                .map(partition -> new OffsetRange(
+                        Objects.requireNonNull(starts.get(partition)), Objects.requireNonNull(ends.get(partition))))
+                .toList();
     }
 
     /** Asks the loaded leaders of {@code partitions}, all at once, for the offsets at {@code timestamp}. */

@@ -1,0 +1,99 @@
+package io.bullpen.kafka.client;
+
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogPartition;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** Sends fetch requests, and repeats those that a quota has refused. It belongs to the session's thread. */
+public final class FetchClient {
+    private static final int MIN_RESPONSE_BYTES = 16 << 10;
+
+    private final BrokerSession session;
+
+    /** A broker refuses a whole response that exceeds the rest of a quota, so a large one could be refused forever. */
+    private long maxResponseBytes = Integer.MAX_VALUE;
+
+    /** A partition as fetch responses name it. */
+    public record PartitionId(Uuid topicId, int index) {}
+
+    public FetchClient(BrokerSession session) {
+        this.session = session;
+    }
+
+    /** Appends {@code partition} to {@code request}, and returns its entry. */
+    public static FetchPartition addPartition(
+            FetchRequestData request, LogPartition partition, PartitionLeader leader) {
+        List<FetchTopic> topics = request.topics();
+        if (topics.isEmpty() || !topics.getLast().topicId().equals(leader.topicId())) {
+            topics.add(new FetchTopic().setTopic(partition.topic()).setTopicId(leader.topicId()));
+        }
+        var entry = new FetchPartition().setPartition(partition.index()).setCurrentLeaderEpoch(leader.epoch());
+        topics.getLast().partitions().add(entry);
+        return entry;
+    }
+
+    /** Returns an answer for each requested partition, however long a quota delays it. */
+    public Map<PartitionId, PartitionData> fetchPartitions(Map<Node, FetchRequestData> requests) {
+        Map<PartitionId, PartitionData> answers = new HashMap<>();
+        Map<Node, FetchRequestData> pending = new LinkedHashMap<>(requests);
+        maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
+        while (!pending.isEmpty()) {
+            pending.values()
+                    .forEach(request -> request.setMaxBytes((int) Math.min(request.maxBytes(), maxResponseBytes)));
+            // The client delays a request until the throttle time of its connection has passed.
+            session.callEachBroker(pending, FetchRequest.SimpleBuilder::new, FetchResponse.class)
+                    .forEach((broker, response) -> {
+                        response.error().maybeThrow();
+                        if (response.throttleTimeMs() == 0
+                                || !response.data().responses().isEmpty()) {
+                            pending.remove(broker);
+                            collectAnswers(response, answers);
+                        }
+                    });
+            pending.values()
+                    .forEach(request -> maxResponseBytes = Math.max(request.maxBytes() / 4, MIN_RESPONSE_BYTES));
+        }
+        return answers;
+    }
+
+    /** Returns at least the batch at {@code offset}, including markers and aborted batches, or throws. */
+    public Records fetchUncommitted(LogPartition partition, long offset, int maxBytes) {
+        PartitionLeader leader = session.getMetadata().getLeader(partition);
+        FetchRequestData request = new FetchRequestData();
+        addPartition(request, partition, leader).setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
+        PartitionData answer = Objects.requireNonNull(fetchPartitions(Map.of(leader.broker(), request))
+                .get(new PartitionId(leader.topicId(), partition.index())));
+        LogErrors.checkTopicError(answer.errorCode(), partition.topic());
+        if (FetchResponse.recordsSize(answer) == 0) {
+            throw Errors.OFFSET_NOT_AVAILABLE.exception("offset %d of %s is not readable".formatted(offset, partition));
+        }
+        return FetchResponse.recordsOrFail(answer);
+    }
+
+    private static void collectAnswers(FetchResponse response, Map<PartitionId, PartitionData> answers) {
+        for (var topic : response.data().responses()) {
+            if (topic.topicId().equals(Uuid.ZERO_UUID)) {
+                throw new LogException(
+                        LogException.Reason.REFUSED,
+                        "the broker does not fetch by topic ID; use Kafka 3.1 or later",
+                        null);
+            }
+            topic.partitions()
+                    .forEach(answer -> answers.put(new PartitionId(topic.topicId(), answer.partitionIndex()), answer));
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.bullpen.kafka.producer;
+
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.kafka.batch.OutgoingBatch;
+import io.bullpen.kafka.client.FetchClient;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** The last batches of one producer in one partition, which it reads backwards up to the last committed one. */
+final class ProducerTail {
+    private static final int FETCH_BYTES = 1 << 20;
+
+    private final FetchClient client;
+    private final LogPartition partition;
+    private final long producerId;
+    private final Map<Short, Deque<OutgoingBatch>> uncommittedBatches = new HashMap<>();
+    private short committedEpoch = RecordBatch.NO_PRODUCER_EPOCH;
+
+    /** The type of the producer's first marker after the part of the log that is still unread. */
+    private ControlRecordType nextMarker = ControlRecordType.UNKNOWN;
+
+    private long earliestOtherMarkerMillis = Long.MAX_VALUE;
+
+    ProducerTail(FetchClient client, LogPartition partition, long producerId) {
+        this.client = client;
+        this.partition = partition;
+        this.producerId = producerId;
+    }
+
+    /** Also stops at another producer's marker from before {@code minMillis}. Brokers set the timestamps of markers. */
+    void readBackwards(OffsetRange range, long minMillis) {
+        long end = range.end();
+        for (long length = 2;
+                end > range.start() && committedEpoch < 0 && earliestOtherMarkerMillis >= minMillis;
+                length *= 4) {
+            end = readRange(Math.max(range.start(), end - length), end);
+        }
+    }
+
+    /** Returns the epoch of the last committed batch, or -1 if none was found. */
+    short getCommittedEpoch() {
+        return committedEpoch;
+    }
+
+    /**
+     * Returns the aborted batches of {@code epoch}. The result is empty if its batches lack a marker, and null if it has
+     * none that are uncommitted.
+     */
+    @Nullable
+    Deque<OutgoingBatch> findAbortedBatches(short epoch) {
+        return uncommittedBatches.get(epoch);
+    }
+
+    /** Returns the first offset that was read, which a batch can extend below {@code start}. */
+    private long readRange(long start, long end) {
+        List<RecordBatch> ownBatches = new ArrayList<>();
+        long firstOffset = start;
+        long offset = start;
+        while (offset < end) {
+            for (RecordBatch batch :
+                    client.fetchUncommitted(partition, offset, FETCH_BYTES).batches()) {
+                firstOffset = Math.min(firstOffset, batch.baseOffset());
+                offset = batch.nextOffset();
+                if (batch.producerId() == producerId && offset <= end) {
+                    ownBatches.add(batch);
+                } else if (batch.producerId() != producerId && batch.isControlBatch()) {
+                    earliestOtherMarkerMillis = Math.min(earliestOtherMarkerMillis, batch.maxTimestamp());
+                }
+            }
+        }
+        for (RecordBatch batch : ownBatches.reversed()) {
+            if (committedEpoch < 0) {
+                prependBatch(batch);
+            }
+        }
+        return firstOffset;
+    }
+
+    private void prependBatch(RecordBatch batch) {
+        if (batch.isControlBatch()) {
+            batch.forEach(marker -> nextMarker = ControlRecordType.parse(marker.key()));
+        } else if (nextMarker == ControlRecordType.COMMIT) {
+            committedEpoch = batch.producerEpoch();
+        } else {
+            var aborted = uncommittedBatches.computeIfAbsent(batch.producerEpoch(), _ -> new ArrayDeque<>());
+            if (nextMarker == ControlRecordType.ABORT) {
+                aborted.addFirst(OutgoingBatch.copyOf(batch));
+            }
+        }
+    }
+}

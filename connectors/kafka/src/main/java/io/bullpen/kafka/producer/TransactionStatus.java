@@ -1,0 +1,60 @@
+package io.bullpen.kafka.producer;
+
+import io.bullpen.environment.log.LogPartition;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+
+/**
+ * What a coordinator knows about the last transaction of {@code transactionalId}.
+ *
+ * @param partitions empty once the transaction has ended
+ * @param startMillis by the coordinator's clock
+ */
+record TransactionStatus(
+        String transactionalId,
+        long producerId,
+        short epoch,
+        TransactionState state,
+        Set<LogPartition> partitions,
+        long startMillis,
+        int timeoutMillis) {
+    /** No writer has this timeout. The coordinator stores it, so it shows a later fencer that a repair was interrupted. */
+    static final int REPAIR_TIMEOUT_MILLIS = 59_999;
+
+    static TransactionStatus parseResponse(DescribeTransactionsResponseData.TransactionState response) {
+        Set<LogPartition> partitions = response.topics().stream()
+                .flatMap(topic -> topic.partitions().stream().map(index -> new LogPartition(topic.topic(), index)))
+                .collect(Collectors.toSet());
+        return new TransactionStatus(
+                response.transactionalId(),
+                response.producerId(),
+                response.producerEpoch(),
+                TransactionState.parse(response.transactionState()),
+                partitions,
+                response.transactionStartTimeMs(),
+                response.transactionTimeoutMs());
+    }
+
+    boolean isOpen() {
+        return state == TransactionState.ONGOING;
+    }
+
+    boolean isCommitting() {
+        return state == TransactionState.PREPARE_COMMIT;
+    }
+
+    boolean isAborting() {
+        return state == TransactionState.PREPARE_ABORT || state == TransactionState.PREPARE_EPOCH_FENCE;
+    }
+
+    boolean isRepair() {
+        return timeoutMillis == REPAIR_TIMEOUT_MILLIS;
+    }
+
+    /** Returns true if the transaction is aborted, and neither fencing nor a repair has completed since. */
+    boolean isAborted() {
+        return state == TransactionState.COMPLETE_ABORT || (state == TransactionState.EMPTY && isRepair());
+    }
+}

@@ -1,0 +1,2 @@
+/** Creates, describes and deletes topics, and keeps their settings safe. */
+package io.bullpen.kafka.topic;

@@ -1,0 +1,279 @@
+package io.bullpen.kafka;
+
+import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.TestRecord.encodeValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.broker.BrokerSettings;
+import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.kafka.batch.BatchEncoder;
+import io.bullpen.kafka.batch.PagePool;
+import io.bullpen.kafka.batch.ProducerIdentity;
+import io.bullpen.kafka.client.BrokerCall;
+import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.FetchClient;
+import io.bullpen.kafka.producer.BatchSender;
+import io.bullpen.kafka.producer.TransactionCoordinatorClient;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sends a real broker the markers that a faulty transaction coordinator would, with each version of the protocol. */
+@Timeout(180)
+@ParameterizedClass
+@ValueSource(shorts = {1, 2})
+class TransactionSafetyTest {
+    private static TestCluster cluster;
+
+    private final short transactionVersion;
+    private final String name = "writer-" + Uuid.randomUuid();
+    private final List<LogPartition> partitions = cluster.createPartitions(name, 2);
+    private final BrokerSession session = cluster.openSession();
+    private final TransactionCoordinatorClient coordinator = new TransactionCoordinatorClient(session, name);
+    private ProducerIdentity producer = coordinator.initializeProducer();
+
+    TransactionSafetyTest(short transactionVersion) {
+        this.transactionVersion = transactionVersion;
+    }
+
+    @BeforeParameterizedClassInvocation
+    static void startCluster(short transactionVersion, @TempDir Path directory) throws Exception {
+        cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1));
+        try (var admin = cluster.openAdmin()) {
+            var update = new FeatureUpdate(transactionVersion, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+            admin.updateFeatures(Map.of("transaction.version", update), new UpdateFeaturesOptions())
+                    .all()
+                    .get();
+        }
+    }
+
+    @AfterParameterizedClassInvocation
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void closeSession() {
+        session.close();
+    }
+
+    @Test
+    void writesEqualCommitsOnceAndRefusesAFencedWriter() {
+        LogWriter writer = cluster.log.openWriter(name).join();
+        for (int index = 0; index < 3; index++) {
+            writer.commit(encodeForEach("same")).join();
+        }
+        fenceWriter();
+        assertFails(writer.commit(encodeForEach("stale")), Reason.FENCED, name);
+        assertValues("same", "same", "same");
+    }
+
+    @Test
+    void givesAFencedWriterNoUsableEpoch() {
+        writeValue("first");
+        ProducerIdentity committed = coordinator.commitTransaction(producer);
+        fenceWriter();
+        assertThatThrownBy(() -> coordinator.addPartitions(coordinator.prepareNextTransaction(committed), partitions))
+                .isInstanceOf(ProducerFencedException.class);
+    }
+
+    @Test
+    void ignoresADelayedMarkerOfThePreviousTransaction() {
+        ProducerIdentity committed = commitValue("first");
+        writeValue("aborted");
+        assertThat(sendCommitMarker(partitions.getFirst(), committed.epoch()))
+                .containsExactly(Errors.INVALID_PRODUCER_EPOCH);
+        fenceWriter();
+        assertValues("first");
+    }
+
+    @Test
+    void completesATransactionThatAFailedCoordinatorCommittedInOnePartition() {
+        commitValue("first");
+        splitTransaction(partitions.getFirst());
+        cluster.stopBroker(0);
+        cluster.startBroker(0);
+        fenceWriter();
+        assertValues("first", "second", "third");
+        fenceWriter();
+        assertValues("first", "second", "third");
+    }
+
+    @Test
+    void completesASplitTransactionThatWasAbortedBeforeTheFencing() {
+        splitTransaction(partitions.getLast());
+        abortTransaction();
+        LogWriter other = cluster.log.openWriter(name + "-other").join();
+        other.commit(encodeForEach("other")).join();
+        cluster.log.awaitCommits(List.of(name + "-other", "never-used")).join();
+        assertFails(cluster.log.awaitCommits(List.of(name)), Reason.UNAVAILABLE, name);
+
+        fenceWriter();
+
+        cluster.log.awaitCommits(List.of(name)).join();
+        assertThat(cluster.readValues(partitions.getFirst())).containsExactly("other", "second", "third");
+        assertThat(cluster.readValues(partitions.getLast())).containsExactly("second", "third", "other");
+    }
+
+    @Test
+    void repeatsAnInterruptedRepair() {
+        splitTransaction(partitions.getLast());
+        var repair = session.callWithRetries(() -> {
+            var response = session.callAnyBroker(buildInitRequest(59_999), InitProducerIdResponse.class);
+            response.error().maybeThrow();
+            return response.data();
+        });
+        producer = new ProducerIdentity(name, repair.producerId(), repair.producerEpoch(), producer.legacyProtocol());
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("second"))));
+        fenceWriter();
+        assertValues("second", "third");
+    }
+
+    @Test
+    void leavesATransactionAbortedThatNoPartitionCommitted() {
+        commitValue("first");
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("aborted"))));
+        abortTransaction();
+        fenceWriter();
+        assertValues("first");
+    }
+
+    @Test
+    void changesItsProducerIdWithoutATransactionInTheLastEpochs() {
+        Node broker = session.getMetadata().getAnyBroker();
+        for (int round = 0; round < 655; round++) {
+            session.getClient()
+                    .executeCalls(Stream.generate(() -> new BrokerCall(broker, buildInitRequest(60_000)))
+                            .limit(50)
+                            .toList());
+        }
+        LogWriter writer = cluster.log.openWriter(name).join();
+        String[] values = IntStream.range(0, 30).mapToObj(Integer::toString).toArray(String[]::new);
+        for (String value : values) {
+            writer.commit(encodeForEach(value)).join();
+        }
+        assertValues(values);
+        session.getMetadata().loadLeaders(partitions);
+        assertThat(new FetchClient(session)
+                        .fetchUncommitted(partitions.getFirst(), 0, 1 << 20)
+                        .batches())
+                .map(batch -> (int) batch.producerEpoch())
+                .contains(32_760, 0)
+                .allMatch(epoch -> epoch < Short.MAX_VALUE - 2);
+    }
+
+    @Test
+    void namesADeletedTopic() {
+        LogWriter writer = cluster.log.openWriter(name).join();
+        writer.commit(encodeForEach("first")).join();
+        cluster.log.deleteTopic(name).join();
+        cluster.awaitMetadata();
+        assertThatThrownBy(writer.commit(encodeForEach("second"))::join)
+                .cause()
+                .hasFieldOrPropertyWithValue("reason", Reason.DATA_MISSING)
+                .hasFieldOrPropertyWithValue("topic", name);
+    }
+
+    private ProducerIdentity commitValue(String value) {
+        writeValue(value);
+        ProducerIdentity committed = coordinator.commitTransaction(producer);
+        producer = coordinator.prepareNextTransaction(committed);
+        return committed;
+    }
+
+    private void splitTransaction(LogPartition committedPartition) {
+        writeChunks(encodeForEach("second"), encodeForEach("third"));
+        assertThat(sendCommitMarker(committedPartition, producer.epoch() + transactionVersion - 1))
+                .containsExactly(Errors.NONE);
+    }
+
+    private void writeValue(String value) {
+        writeChunks(encodeForEach(value));
+    }
+
+    @SafeVarargs
+    private void writeChunks(List<RecordChunk>... rounds) {
+        coordinator.addPartitions(
+                producer, rounds[0].stream().map(RecordChunk::partition).toList());
+        BatchSender sender = new BatchSender(session, producer);
+        for (List<RecordChunk> chunks : rounds) {
+            sender.sendBatches(new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20)
+                    .encodeChunks(chunks)
+                    .getBatches());
+        }
+    }
+
+    /** Leaves the coordinator in the same state as a transaction timeout does. */
+    private void abortTransaction() {
+        assertThat(session.callAnyBroker(buildInitRequest(60_000), InitProducerIdResponse.class)
+                        .error())
+                .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    }
+
+    private Set<Errors> sendCommitMarker(LogPartition partition, int epoch) {
+        int coordinatorEpoch = session.getMetadata()
+                .getLeader(session.getMetadata()
+                        .loadPartitions("__transaction_state")
+                        .getFirst())
+                .epoch();
+        var marker = new WriteTxnMarkersRequest.TxnMarkerEntry(
+                producer.id(),
+                (short) epoch,
+                coordinatorEpoch,
+                TransactionResult.COMMIT,
+                List.of(new TopicPartition(name, partition.index())),
+                transactionVersion);
+        return session.callAnyBroker(new WriteTxnMarkersRequest.Builder(List.of(marker)), WriteTxnMarkersResponse.class)
+                .errorCounts()
+                .keySet();
+    }
+
+    private InitProducerIdRequest.Builder buildInitRequest(int timeoutMillis) {
+        return new InitProducerIdRequest.Builder(
+                new InitProducerIdRequestData().setTransactionalId(name).setTransactionTimeoutMs(timeoutMillis));
+    }
+
+    private void fenceWriter() {
+        cluster.log.fenceWriters(List.of(name), List.of(name, "deleted")).join();
+    }
+
+    private List<RecordChunk> encodeForEach(String value) {
+        return partitions.stream()
+                .map(partition -> encodeValues(partition, List.of(value)))
+                .toList();
+    }
+
+    private void assertValues(String... expected) {
+        partitions.forEach(
+                partition -> assertThat(cluster.readValues(partition)).containsExactly(expected));
+    }
+}

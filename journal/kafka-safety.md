@@ -1,0 +1,69 @@
+# Safety on Kafka clusters that we did not configure
+
+## Problem
+
+Bullpen's topics inherited the cluster's defaults, which on stock Kafka are one replica and `min.insync.replicas=1`. Three
+fixes to Kafka's transactions are missing from 4.0 and 4.1, and clusters before 4.0 were refused. A crash of all brokers had
+once split a commit ([fault-injection.md](fault-injection.md)), and only the bundled broker avoided that.
+
+## The three transaction defects
+
+Sources: Kafka's pull requests 19910, 21176, 21469, 21506, 21828 and 22096 (excerpts), a summary of commit c1ded05067, and the
+sources of `TransactionCoordinator` 4.0.0 and `ProducerAppendInfo` 3.9.1 and 4.4.0.
+
+| defect | mechanism | could it affect us? |
+| --- | --- | --- |
+| KAFKA-19446 | A leader accepts a marker whose epoch equals the current one. A commit's markers have the epoch of the next transaction, so a delayed duplicate commits that one in its partition | Yes. If the writer then fails, the other partitions abort, and rows are repeated or missing. The earlier protocol has the same race, because its epoch never changes |
+| KAFKA-20090 | An abort by timeout or fencing at epoch 32,766 does not change the producer ID, and the transaction can stay open | Yes, once in 32,766 commits. On 4.0.0 that abort also increments the epoch twice and overflows it (KAFKA-19367) |
+| KAFKA-20310 | The next producer ID is not stored, so a coordinator that fails during the commit at epoch 32,766 loses it | Yes, equally rarely |
+
+None was reproduced on an old broker by a natural fault. The tests send the delayed marker themselves.
+
+| option | finding |
+| --- | --- |
+| Refuse Kafka before 4.3 | Excludes most clusters |
+| The earlier protocol as the stock producer uses it: sequence numbers continue, and only an unanswered request takes a new epoch | One write fewer per commit. But a client cannot see a duplicated marker, so KAFKA-19446 remains. A deposed coordinator would also acknowledge a commit that it never saw, as a repetition of the last one |
+| A conditional `InitProducerId` after every commit | **Chosen.** Every transaction has its own epoch, so the sender needs no second mode. Fencing clears the coordinator's previous epoch, so a zombie's request is denied |
+
+The last option has two costs. Kafka does not store the previous epoch (KAFKA-20357), so a response that is lost with its
+coordinator looks like fencing, and the generation restarts. And a coordinator aborts an open transaction before it compares
+the epoch, so a zombie leader can end its successor's term once.
+
+For the last two defects, a writer skips the last epochs with the same request. The producer ID then changes in one record,
+with no transaction open. The old overflow test made 33,000 commits in 454 s and was disabled; its replacement raises the
+epoch with `InitProducerId` and always runs.
+
+## A split commit
+
+| option | finding |
+| --- | --- |
+| Prevent it: let recovery commit the open transaction instead of aborting it | The transaction timeout aborts it first in any outage of more than 60 s |
+| Repair it in the engine, with a position per output partition | The late and rejected topics share one offset per source partition, so a split between them has no representation |
+| Detect it and stop the dataflow | Needs the same reads as a repair, and then an operator |
+| Repair it in the log: commit copies of the aborted batches | **Chosen.** A commit marker anywhere proves that every batch was acknowledged, and aborted batches stay in the log |
+
+The test for a split uses only data batches: the highest epoch that is committed in some partition must be aborted in none. A
+first design compared the epochs of markers, which differ between 3.9, 4.0.0 and 4.1.
+
+Reading the end of every output partition would slow each recovery. It is skipped if the coordinator that aborts the
+transaction also wrote the writer's previous marker, which two small `DescribeProducers` requests show.
+
+Two things could have destroyed the evidence. A new leader truncates the position topic at once, so it now first waits for
+the open transactions, and does not truncate while an aborted writer is unfenced. And an interrupted repair looks like an
+ordinary abort, so it marks itself with a transaction timeout of 59,999 ms, the only value that a client can store at the coordinator.
+
+One race remains: a timeout that aborts the transaction completely between the fencer's two requests, a few milliseconds apart.
+
+## Topic settings
+
+No request returns a cluster's defaults to a principal without cluster permissions, but `CreateTopics` with `validateOnly`
+does. The same request finds the number of replicas: the controller counts brokers that are down, and metadata does not.
+
+For existing topics, a warning would leave the loss possible, and a refusal would stop upgrades. So a starting coordinator
+corrects them, and exits only if it may not. It raises `min.insync.replicas` after the new replicas are in sync, because
+writes would otherwise stop during the copy. A source topic belongs to someone else, and the loss of its records already
+fails its queries, so it gets a notice.
+
+Compaction that is enabled after `CREATE TABLE` used to change results silently. Offsets are consecutive in any other
+log, so the reader now treats a gap in a compacted topic as lost input. Polling the setting would have missed the records
+that disappear while Bullpen is stopped, and failed queries that had lost nothing.
