@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -23,7 +24,7 @@ final class ArrivalOrderPlanner {
     private ArrivalOrderPlanner(List<PhysicalNode> nodes) {
         nodes.forEach(node -> nodesById.put(node.id(), node));
         consumersByNodeId =
-                nodes.stream().skip(1).collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.inputId())));
+                new PhysicalPlan(nodes).groupConsumers();
     }
 
     static List<PhysicalNode> markOrderedAggregates(List<PhysicalNode> nodes) {
@@ -41,7 +42,7 @@ final class ArrivalOrderPlanner {
     }
 
     private boolean receivesEventOrder(PhysicalNode node, PaneAggregate pane) {
-        PhysicalNode input = Objects.requireNonNull(nodesById.get(node.inputId()));
+        PhysicalNode input = Objects.requireNonNull(nodesById.get(node.getOnlyInputId()));
         return switch (input.operator()) {
             case PhysicalOperator.Exchange exchange ->
                 (exchange.slicing() == null || pane.owner() != null)
@@ -49,9 +50,9 @@ final class ArrivalOrderPlanner {
                         && new GroupKeys(pane.keys())
                                 .listExpressions()
                                 .containsAll(exchange.order().keys());
-            case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
+            case PhysicalOperator.RowWise _ ->
                 receivesEventOrder(input, pane);
-            default -> false;
+            case PhysicalOperator.Scan _, PhysicalOperator.Over _, PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> false;
         };
     }
 
@@ -65,7 +66,7 @@ final class ArrivalOrderPlanner {
             case WindowMerge merge -> !dependsOnOrder(merge.calls()) || inOrder;
             case PaneAggregate coarser -> !dependsOnOrder(coarser.calls());
             case PhysicalOperator.Exchange _ -> mergesInOrder(consumer, false);
-            default -> mergesInOrder(consumer, inOrder);
+            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Over _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> mergesInOrder(consumer, inOrder);
         });
     }
 
@@ -75,13 +76,13 @@ final class ArrivalOrderPlanner {
                 case WindowMerge merge
                 when dependsOnOrder(merge.calls()) -> replaceOperator(consumer, merge.withOrderedInput());
                 case WindowMerge _, PaneAggregate _ -> {}
-                default -> markMerges(consumer);
+                case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.Over _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> markMerges(consumer);
             }
         }
     }
 
     private void replaceOperator(PhysicalNode node, PhysicalOperator operator) {
-        nodesById.put(node.id(), new PhysicalNode(node.id(), node.inputId(), operator));
+        nodesById.put(node.id(), node.withOperator(operator));
     }
 
     private List<PhysicalNode> getConsumers(PhysicalNode node) {
@@ -89,6 +90,6 @@ final class ArrivalOrderPlanner {
     }
 
     private static boolean dependsOnOrder(List<AggregateCall> calls) {
-        return calls.stream().anyMatch(QueryNormalizer::dependsOnOrder);
+        return calls.stream().anyMatch(AggregateCall::dependsOnOrder);
     }
 }

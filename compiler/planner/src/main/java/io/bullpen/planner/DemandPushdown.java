@@ -95,14 +95,10 @@ final class DemandPushdown {
     private void deriveDemands(List<PhysicalNode> nodes) {
         Map<String, List<Domain>> consumerDemandsByNodeId = new HashMap<>();
         for (PhysicalNode node : nodes.reversed()) {
-            if (node.inputId() != null) {
-                Domain output = uniteDomains(consumerDemandsByNodeId.getOrDefault(node.id(), List.of(Domain.ALL)));
+            Domain output = uniteDomains(consumerDemandsByNodeId.getOrDefault(node.id(), List.of(Domain.ALL)));
                 Domain input = deriveInputDemand(node.operator(), output);
                 inputDemandsByNodeId.put(node.id(), input);
-                consumerDemandsByNodeId
-                        .computeIfAbsent(node.inputId(), _ -> new ArrayList<>())
-                        .add(input);
-            }
+                for (String inputId : node.inputIds()) { consumerDemandsByNodeId.computeIfAbsent(inputId, _ -> new ArrayList<>()).add(input); }
         }
     }
 
@@ -130,18 +126,18 @@ final class DemandPushdown {
         List<PhysicalNode> result = new ArrayList<>();
         Map<String, Domain> enforcedByNodeId = new HashMap<>();
         for (PhysicalNode node : nodes) {
-            String inputId = node.inputId();
-            Domain enforced = enforcedByNodeId.getOrDefault(inputId, Domain.ALL);
+            List<String> inputIds = node.inputIds();
+Domain enforced = inputIds.stream().map(inputId -> enforcedByNodeId.getOrDefault(inputId, Domain.ALL)).reduce(Domain::uniteWith).orElse(Domain.ALL);
             Domain demand =
                     isCostly(node.operator()) ? inputDemandsByNodeId.getOrDefault(node.id(), Domain.ALL) : Domain.ALL;
             List<Expression> conjuncts = demand.listMissingConjuncts(enforced);
             if (!conjuncts.isEmpty()) {
                 Filter filter = new Filter(Expressions.combineConjuncts(conjuncts));
-                result.add(new PhysicalNode(Digest.createName("demand", node.id()), inputId, filter));
-                inputId = result.getLast().id();
+                result.add(new PhysicalNode(Digest.createName("demand", node.id()), inputIds, filter));
+inputIds = List.of(result.getLast().id());
                 enforced = enforced.restrictBy(filter.predicate());
             }
-            result.add(new PhysicalNode(node.id(), inputId, node.operator()));
+            result.add(node.withInputs(inputIds));
             enforcedByNodeId.put(
                     node.id(),
                     node.operator() instanceof Filter filter ? enforced.restrictBy(filter.predicate()) : enforced);
@@ -150,10 +146,7 @@ final class DemandPushdown {
     }
 
     private static boolean isCostly(PhysicalOperator operator) {
-        return operator instanceof PhysicalOperator.Exchange
-                || operator instanceof PhysicalOperator.Over
-                || operator instanceof PhysicalOperator.PaneAggregate
-                || operator instanceof PhysicalOperator.WindowMerge;
+        return switch (operator) { case PhysicalOperator.Exchange _, PhysicalOperator.Over _, PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ -> true; case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> false; };
     }
 
     /** Unites by halves, because adding one domain at a time would copy the growing union each time. */

@@ -46,11 +46,10 @@ final class PlanExplainer {
                 if (output.query().id() == query.id()) {
                     path.add(node);
                 }
-            } else if (!path.isEmpty() && node.id().equals(path.getLast().inputId())) {
+            } else if (!path.isEmpty() && path.getLast().inputIds().contains(node.id())) {
                 path.add(node);
             }
-            if (node.inputId() != null) {
-                queryCountsByNodeId.merge(node.inputId(), countQueries(node), Integer::sum);
+            for (String inputId : node.inputIds()) { queryCountsByNodeId.merge(inputId, countQueries(node), Integer::sum);
             }
         }
     }
@@ -171,7 +170,7 @@ final class PlanExplainer {
                 case PhysicalOperator.PaneAggregate pane -> pane.owner();
                 case PhysicalOperator.Scan scan ->
                     StreamProperties.ofSource(scan.table()).routing();
-                default -> null;
+                case PhysicalOperator.RowWise _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> null;
             };
             if (routing != null) {
                 return "partitioning " + formatter.formatRouting(routing);

@@ -99,21 +99,21 @@ final class PlanNode {
     }
 
     /** Appends this subtree in preorder. */
-    void collectNodes(@Nullable String inputId, List<PhysicalNode> nodes) {
+    void collectNodes(List<String> inputIds, List<PhysicalNode> nodes) {
         PhysicalOperator built = operator.get();
-        String currentInputId = inputId;
+        List<String> currentInputIds = inputIds;
         Collection<PlanNode> consumers = children.values();
         // A filter that is the only consumer of an exchange shares nothing by following it.
         if (built instanceof Exchange && consumers.size() == 1) {
             PlanNode consumer = consumers.iterator().next();
             if (consumer.operator.get() instanceof PhysicalOperator.Filter filter) {
-                nodes.add(new PhysicalNode(consumer.id, inputId, filter));
-                currentInputId = consumer.id;
+                nodes.add(new PhysicalNode(consumer.id, inputIds, filter));
+currentInputIds = List.of(consumer.id);
                 consumers = consumer.children.values();
             }
         }
-        nodes.add(new PhysicalNode(id, currentInputId, built));
-        consumers.forEach(consumer -> consumer.collectNodes(id, nodes));
+        nodes.add(new PhysicalNode(id, currentInputIds, built));
+        consumers.forEach(consumer -> consumer.collectNodes(List.of(id), nodes));
     }
 
     /** An existing exchange is free, and the filters after it can be shared. */

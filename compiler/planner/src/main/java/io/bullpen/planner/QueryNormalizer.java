@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.logical.InputRequirements;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -132,10 +133,7 @@ final class QueryNormalizer {
         List<OverCall> calls = over.calls().stream()
                 .map(call -> new OverCall(bindings.resolveCall(call.aggregate()), call.frame(), call.alpha()))
                 .toList();
-        Segment.Input input = finishInput(
-                over.keys(),
-                listArguments(calls.stream().map(OverCall::aggregate).toList()),
-                eventTieBreakers);
+        Segment.Input input = finishInput(over, listArguments(calls.stream().map(OverCall::aggregate).toList()));
         boolean sliced = segments.isEmpty() && query.strategy() == Strategy.TIME;
         inputName = Digest.createName(sliced ? "sliced_over" : "over", inputName);
         List<StartedCall> startedCalls = new ArrayList<>();
@@ -150,13 +148,8 @@ final class QueryNormalizer {
     private void addAggregate(LogicalNode.WindowAggregate aggregate) {
         List<AggregateCall> calls =
                 aggregate.calls().stream().map(bindings::resolveCall).toList();
-        // Window results get the sequence that FIRST_VALUE and LAST_VALUE compare only from an ordered exchange.
-        boolean needsOrder = !eventTieBreakers.isEmpty() && calls.stream().anyMatch(QueryNormalizer::dependsOnOrder);
-        boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : !needsOrder;
-        Segment.Input input = finishInput(
-                new GroupKeys(aggregate.keys()).listExpressions(),
-                listArguments(calls),
-                needsOrder ? eventTieBreakers : null);
+        Segment.Input input = finishInput(aggregate, listArguments(calls));
+boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : input.order() == null;
         // A join that an argument reads must precede the panes, and any other join may follow them.
         distinguishInput(input.pipeline().findJoinsReadBy(listArguments(calls)));
         inputName = Digest.createName("window", inputName, aggregate.window());
@@ -190,14 +183,8 @@ final class QueryNormalizer {
     }
 
     private void addTopN(LogicalNode.WindowTopN topN) {
-        List<SortKey> order = new ArrayList<>();
-        for (SortKey key : topN.order()) {
-            order.add(new SortKey(bindings.resolveExpression(key.expression()), key.descending(), key.nullsFirst()));
-        }
-        List<Expression> arguments = order.stream().map(SortKey::expression).toList();
-        order.addAll(eventTieBreakers);
-        Segment.Input input = finishInput(topN.keys(), arguments, order);
-        inputName = Digest.createName("rank", inputName, order);
+        Segment.Input input = finishInput(topN, bindings.resolveExpressions(topN.order().stream().map(SortKey::expression).toList()));
+inputName = Digest.createName("rank", inputName, Objects.requireNonNull(input.order()).tieBreakers());
         ColumnReference rank = bindColumn(topN.rank(), "row_number");
         segments.add(new Segment.Rank(input, rank));
         eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(rank)));
@@ -214,6 +201,19 @@ final class QueryNormalizer {
                 : new Segment.Input(pipeline, resultKeys, Objects.requireNonNull(provided.routing()), null);
         segments.add(new Segment.Result(input, new PhysicalOperator.Output(query, resultKeys, columns)));
     }
+
+    /** Ends {@code pipeline} at {@code node}, with the grouping and the order that it declares. */
+private Segment.Input finishInput(LogicalNode node, List<Expression> arguments) {
+InputRequirements required = node.getInputRequirements().getFirst();
+boolean needsMerge = switch (required.order()) {
+case IGNORED -> false;
+// A source row has a position, but a window result gets one only from a merge.
+case COMPARED -> !eventTieBreakers.isEmpty();
+case SEQUENTIAL -> true;
+};
+Stream<SortKey> sortKeys = required.sortKeys().stream().map(key -> new SortKey(bindings.resolveExpression(key.expression()), key.descending(), key.nullsFirst()));
+return finishInput(required.groupKeys(), arguments, needsMerge ? Stream.concat(sortKeys, eventTieBreakers.stream()).toList() : null);
+}
 
     /**
      * Ends {@code pipeline} at a keyed operator. Predicates on its keys move to the next pipeline, so that queries
@@ -295,7 +295,5 @@ final class QueryNormalizer {
         return keys.map(key -> new SortKey(key, false, true)).toList();
     }
 
-    static boolean dependsOnOrder(AggregateCall call) {
-        return call.function() == AggregateFunction.FIRST_VALUE || call.function() == AggregateFunction.LAST_VALUE;
-    }
+    
 }

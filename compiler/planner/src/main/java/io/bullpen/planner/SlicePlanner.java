@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -35,7 +36,7 @@ final class SlicePlanner {
 
     private final StreamTable table;
     private final List<KeySplit> splits;
-    private final Map<String, List<PhysicalNode>> consumersByNodeId = new HashMap<>();
+    private final Map<String, List<PhysicalNode>> consumersByNodeId;
     private final Map<String, PhysicalNode> resultsById = new LinkedHashMap<>();
 
     /**
@@ -47,17 +48,14 @@ final class SlicePlanner {
      */
     private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acceptsOver, boolean hasBoundaries) {}
 
-    private SlicePlanner(StreamTable table, List<KeySplit> splits) {
+    private SlicePlanner(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
         this.table = table;
         this.splits = splits;
+consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
     }
 
     static List<PhysicalNode> applySplits(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
-        SlicePlanner planner = new SlicePlanner(table, splits);
-        nodes.stream()
-                .skip(1)
-                .forEach(node -> planner.getConsumers(Objects.requireNonNull(node.inputId()))
-                        .add(node));
+        SlicePlanner planner = new SlicePlanner(table, nodes, splits);
         planner.addSourceNode(nodes.getFirst());
         return List.copyOf(planner.resultsById.values());
     }
@@ -103,8 +101,7 @@ final class SlicePlanner {
         }
         resultsById.put(
                 node.id(),
-                new PhysicalNode(
-                        node.id(), node.inputId(), new Exchange(exchange.routing(), exchange.order(), slicing)));
+                node.withOperator( new Exchange(exchange.routing(), exchange.order(), slicing)));
         addSlicedConsumers(
                 node, new SlicedRows(slicing, owner, true, reachesOperator(node, SlicePlanner::isSplittableOver)));
     }
@@ -145,7 +142,7 @@ final class SlicePlanner {
                 .anyMatch(consumer -> condition.test(consumer.operator())
                         || switch (consumer.operator()) {
                             case Exchange _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> false;
-                            default -> reachesOperator(consumer, condition);
+                            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.PaneAggregate _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> reachesOperator(consumer, condition);
                         });
     }
 
@@ -177,7 +174,7 @@ final class SlicePlanner {
                 case PhysicalOperator.PaneAggregate pane
                 when shouldReturnSplitKeys(node, rows) -> {
                     Routing owner = new GroupKeys(pane.keys()).translateRouting(Objects.requireNonNull(rows.owner()));
-                    addUnchanged(new PhysicalNode(node.id(), input.id(), pane.withOwner(owner)));
+                    addUnchanged(node.withOperator( pane.withOwner(owner)));
                 }
                 case PhysicalOperator.WindowMerge merge ->
                     addAfterExchange(node, new Exchange(merge.placement(), null));
@@ -185,9 +182,8 @@ final class SlicePlanner {
                     addUnchanged(
                             exchange.routing() != null
                                     ? node
-                                    : new PhysicalNode(
-                                            node.id(), input.id(), new Exchange(rows.owner(), exchange.order())));
-                default -> addSliced(node, rows);
+                                    : node.withOperator( new Exchange(rows.owner(), exchange.order())));
+                case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.PaneAggregate _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> addSliced(node, rows);
             }
         }
     }
@@ -209,9 +205,9 @@ final class SlicePlanner {
     }
 
     private void addAfterExchange(PhysicalNode node, Exchange exchange) {
-        String exchangeId = Digest.createName("owner", Objects.requireNonNull(node.inputId()), exchange);
-        resultsById.putIfAbsent(exchangeId, new PhysicalNode(exchangeId, node.inputId(), exchange));
-        addUnchanged(new PhysicalNode(node.id(), exchangeId, node.operator()));
+        String exchangeId = Digest.createName("owner", node.getOnlyInputId(), exchange);
+        resultsById.putIfAbsent(exchangeId, new PhysicalNode(exchangeId, node.inputIds(), exchange));
+        addUnchanged(node.withInputs(List.of(exchangeId)));
     }
 
     private void addUnchanged(PhysicalNode node) {
@@ -220,6 +216,6 @@ final class SlicePlanner {
     }
 
     private List<PhysicalNode> getConsumers(String nodeId) {
-        return consumersByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+        return consumersByNodeId.getOrDefault(nodeId, List.of());
     }
 }

@@ -62,7 +62,7 @@ class PlannerTest {
         Set<String> eventNodeIds = new HashSet<>();
         Map<String, Integer> operatorCounts = new TreeMap<>();
         for (PhysicalNode node : plan.nodes()) {
-            if (node.inputId() == null || eventNodeIds.contains(node.inputId())) {
+            if (eventNodeIds.containsAll(node.inputIds())) {
                 operatorCounts.merge(node.operator().getClass().getSimpleName(), 1, Integer::sum);
                 if (!(node.operator() instanceof PhysicalOperator.Over
                         || node.operator() instanceof PhysicalOperator.PaneAggregate)) {

@@ -157,11 +157,7 @@ public record Catalog(
     public List<ReferenceEntry> listJoinedTables(List<StandingQuery> joiningQueries) {
         Set<String> names = new TreeSet<>();
         for (StandingQuery query : joiningQueries) {
-            for (LogicalNode node : query.plan().listNodes()) {
-                if (node instanceof LogicalNode.LookupJoin join) {
-                    names.add(join.table().name());
-                }
-            }
+            query.plan().listReferenceTables().forEach(table -> names.add(table.name()));
         }
         return names.stream()
                 .map(name -> Objects.requireNonNull(references.get(name), name))

@@ -66,20 +66,20 @@ public final class CostModel {
     public static double estimateNanosPerEvent(PhysicalPlan plan, StreamStatistics statistics) {
         CostModel model = new CostModel(plan, statistics);
         plan.nodes().forEach(model::collectSlicedNode);
-        return plan.nodes().stream().mapToDouble(model::priceNode).sum();
+        return plan.nodes().stream().mapToDouble(model::estimateNodeNanos).sum();
     }
 
     private void collectSlicedNode(PhysicalNode node) {
         if (node.operator() instanceof PhysicalOperator.Exchange exchange
                 ? Slicing.ALL_ROWS.equals(exchange.slicing())
-                : slicedNodeIds.contains(node.inputId())) {
+                : node.inputIds().stream().anyMatch(slicedNodeIds::contains)) {
             slicedNodeIds.add(node.id());
         }
     }
 
-    private double priceNode(PhysicalNode node) {
+    private double estimateNodeNanos(PhysicalNode node) {
         RowEstimate output = estimator.getOutput(node);
-        RowEstimate input = node.inputId() == null ? output : estimator.getInput(node);
+        RowEstimate input = node.inputIds().isEmpty() ? output : estimator.getInput(node);
         double inputRows = input.getBusiestRowsPerEvent();
         double outputRows = output.getBusiestRowsPerEvent();
         return switch (node.operator()) {
@@ -87,17 +87,17 @@ public final class CostModel {
             case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.RowNumber _ ->
                 inputRows * FILTER_NANOS;
             case PhysicalOperator.LookupJoin _ -> inputRows * JOIN_NANOS;
-            case PhysicalOperator.Exchange exchange -> priceExchange(exchange, input, output);
+            case PhysicalOperator.Exchange exchange -> estimateExchangeNanos(exchange, input, output);
             case PhysicalOperator.Over over ->
                 inputRows * (UPDATE_NANOS + over.calls().size() * FRAME_RESULT_NANOS)
                         + (slicedNodeIds.contains(node.id())
-                                ? priceBoundaries(over, input)
-                                : priceGroupLoads(over.keys(), input));
+                                ? estimateBoundaryNanos(over, input)
+                                : estimateGroupLoadNanos(over.keys(), input));
             case PhysicalOperator.PaneAggregate pane
             when !pane.combining() ->
                 inputRows * UPDATE_NANOS
                         + outputRows * PARTIAL_NANOS
-                        + priceGroupLoads(
+                        + estimateGroupLoadNanos(
                                 Objects.requireNonNull(output.groups()).keys(), input);
             case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
                 (inputRows + outputRows) * PARTIAL_NANOS;
@@ -105,7 +105,7 @@ public final class CostModel {
         };
     }
 
-    private double priceExchange(PhysicalOperator.Exchange exchange, RowEstimate input, RowEstimate output) {
+    private double estimateExchangeNanos(PhysicalOperator.Exchange exchange, RowEstimate input, RowEstimate output) {
         Routing routing = exchange.routing();
         int destinationCount = exchange.slicing() != null
                 ? taskCount
@@ -116,11 +116,11 @@ public final class CostModel {
         return width * (input.getBusiestRowsPerEvent() * sendNanos + output.getBusiestRowsPerEvent() * receiveNanos);
     }
 
-    private double priceGroupLoads(List<Expression> keys, RowEstimate input) {
+    private double estimateGroupLoadNanos(List<Expression> keys, RowEstimate input) {
         return spreadOverStep(estimator.countGroups(input, keys, STEP_NANOS) * GROUP_LOAD_NANOS, input);
     }
 
-    private double priceBoundaries(PhysicalOperator.Over over, RowEstimate input) {
+    private double estimateBoundaryNanos(PhysicalOperator.Over over, RowEstimate input) {
         double keyCount = estimator.countGroups(input, over.keys(), STEP_NANOS);
         double stepRowCount = input.rowsPerEvent() * estimator.countEvents(STEP_NANOS);
         double keyRowsPerNano = stepRowCount / Math.max(1, keyCount) / STEP_NANOS;

@@ -45,7 +45,7 @@ public final class RowEstimator {
                 1, describeKeys(statistics.sample(), List.of()).busiestReaderShare(), true, statistics.sample(), null);
         for (PhysicalNode node : plan.nodes()) {
             estimatesByNodeId.put(
-                    node.id(), node.inputId() == null ? source : estimateOutput(node.operator(), getInput(node)));
+                    node.id(), node.inputIds().isEmpty() ? source : estimateOutput(node.operator(), getInput(node)));
         }
     }
 
@@ -54,7 +54,7 @@ public final class RowEstimator {
     }
 
     RowEstimate getInput(PhysicalNode node) {
-        return Objects.requireNonNull(estimatesByNodeId.get(node.inputId()));
+        return Objects.requireNonNull(estimatesByNodeId.get(node.getOnlyInputId()));
     }
 
     /** Returns the distinct {@code keys} in {@code spanNanos} of {@code rows}, counting each once per task that has it. */

@@ -17,4 +17,9 @@ public record AggregateCall(
     public ColumnReference toReference() {
         return new ColumnReference(name, type);
     }
+
+    /** Returns true if the result of a window depends on the event order of its rows. */
+    public boolean dependsOnOrder() {
+        return function == AggregateFunction.FIRST_VALUE || function == AggregateFunction.LAST_VALUE;
+    }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.plan.logical.InputRequirements.Order;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
@@ -13,7 +14,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 
 /**
- * The meaning of a query, as a chain of operators over one stream.
+ * The meaning of a query, as a tree of operators whose leaves are streams.
  *
  * <p>Every row has an implicit event time. That of a window result is its window's end minus 1 ns, and window results
  * with equal times are ordered by their group keys, ascending with NULL first.
@@ -23,21 +24,56 @@ import java.util.List;
  * result column holds one.
  */
 public sealed interface LogicalNode {
+    List<LogicalNode> getInputs();
+
+    /** Returns this node over other inputs, which are as many as its own. */
+    LogicalNode withInputs(List<LogicalNode> inputs);
+
+    /** Returns an element per input, or none if the node treats each row by itself. */
+    default List<InputRequirements> getInputRequirements() {
+        return List.of();
+    }
+
+    default TimeRequirements getTimeRequirements() {
+        return TimeRequirements.NONE;
+    }
+
     /** Produces the accepted rows of {@code table}, under the table's column names. */
     @Stored("Scan")
-    record Scan(@Stored("table") StreamTable table) implements LogicalNode {}
+    record Scan(@Stored("table") StreamTable table) implements LogicalNode {
+@Override
+public List<LogicalNode> getInputs() { return List.of(); }
+
+@Override
+public LogicalNode withInputs(List<LogicalNode> inputs) { return this; }
+
+}
 
     /** Keeps the rows for which {@code predicate} is TRUE. */
     @Stored("Filter")
     record Filter(
             @Stored("input") LogicalNode input,
-            @Stored("predicate") Expression predicate) implements LogicalNode {}
+            @Stored("predicate") Expression predicate) implements LogicalNode {
+@Override
+public List<LogicalNode> getInputs() { return List.of(input); }
+
+@Override
+public LogicalNode withInputs(List<LogicalNode> inputs) { return new Filter(inputs.getFirst(), predicate); }
+
+}
 
     /** Produces exactly {@code columns}. */
     @Stored("Project")
     record Project(
             @Stored("input") LogicalNode input,
-            @Stored("columns") List<NamedExpression> columns) implements LogicalNode {}
+            @Stored("columns") List<NamedExpression> columns) implements LogicalNode {
+@Override
+public List<LogicalNode> getInputs() { return List.of(input); }
+
+@Override
+public LogicalNode withInputs(List<LogicalNode> inputs) { return new Project(inputs.getFirst(), columns); }
+
+}
 
     /**
      * Appends the columns of the reference row whose primary key equals {@code keys}, as {@code columnNames}. The keys
@@ -50,7 +86,14 @@ public sealed interface LogicalNode {
             @Stored("keys") List<Expression> keys,
             @Stored("columnNames") List<String> columnNames,
             @Stored("outer") boolean outer)
-            implements LogicalNode {}
+            implements LogicalNode {
+@Override
+public List<LogicalNode> getInputs() { return List.of(input); }
+
+@Override
+public LogicalNode withInputs(List<LogicalNode> inputs) { return new LookupJoin(inputs.getFirst(), table, keys, columnNames, outer); }
+
+}
 
     /** Appends one column per call. */
     @Stored("Over")
@@ -58,7 +101,20 @@ public sealed interface LogicalNode {
             @Stored("input") LogicalNode input,
             @Stored("keys") List<Expression> keys,
             @Stored("calls") List<OverCall> calls)
-            implements LogicalNode {}
+            implements LogicalNode {
+@Override
+public List<LogicalNode> getInputs() { return List.of(input); }
+
+@Override
+public LogicalNode withInputs(List<LogicalNode> inputs) { return new Over(inputs.getFirst(), keys, calls); }
+
+@Override
+public List<InputRequirements> getInputRequirements() { return List.of(new InputRequirements(keys, Order.SEQUENTIAL, List.of())); }
+
+@Override
+public TimeRequirements getTimeRequirements() { return new TimeRequirements(List.of(), calls.stream().map(OverCall::frame).toList()); }
+
+}
 
     /** Produces the keys, the window bounds and the calls, once for each window and key that has a row. */
     @Stored("WindowAggregate")
@@ -69,7 +125,20 @@ public sealed interface LogicalNode {
             @Stored("windowStart") ColumnReference windowStart,
             @Stored("windowEnd") ColumnReference windowEnd,
             @Stored("calls") List<AggregateCall> calls)
-            implements LogicalNode {}
+            implements LogicalNode {
+@Override
+public List<LogicalNode> getInputs() { return List.of(input); }
+
+@Override
+public LogicalNode withInputs(List<LogicalNode> inputs) { return new WindowAggregate(inputs.getFirst(), window, keys, windowStart, windowEnd, calls); }
+
+@Override
+public List<InputRequirements> getInputRequirements() { return List.of(new InputRequirements(keys.stream().map(NamedExpression::expression).toList(), calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? Order.COMPARED : Order.IGNORED, List.of())); }
+
+@Override
+public TimeRequirements getTimeRequirements() { return new TimeRequirements(List.of(window), List.of()); }
+
+}
 
     /**
      * Keeps the first {@code limit} window results of each window and {@code keys}, and appends their 1-based BIGINT
@@ -82,5 +151,15 @@ public sealed interface LogicalNode {
             @Stored("order") List<SortKey> order,
             @Stored("limit") int limit,
             @Stored("rank") ColumnReference rank)
-            implements LogicalNode {}
+            implements LogicalNode {
+@Override
+public List<LogicalNode> getInputs() { return List.of(input); }
+
+@Override
+public LogicalNode withInputs(List<LogicalNode> inputs) { return new WindowTopN(inputs.getFirst(), keys, order, limit, rank); }
+
+@Override
+public List<InputRequirements> getInputRequirements() { return List.of(new InputRequirements(keys, Order.SEQUENTIAL, order)); }
+
+}
 }

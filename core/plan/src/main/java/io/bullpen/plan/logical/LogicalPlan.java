@@ -1,5 +1,8 @@
 package io.bullpen.plan.logical;
 
+import java.util.stream.Stream;
+import io.bullpen.plan.table.Table;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.data.Column;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.table.StreamTable;
@@ -15,26 +18,37 @@ import java.util.List;
 public record LogicalPlan(
         @Stored("root") LogicalNode.Project root,
         @Stored("columns") List<Column> columns) {
-    /** Returns the nodes from the scan to the root. */
+    /** Returns all nodes, each after its inputs. */
     public List<LogicalNode> listNodes() {
         List<LogicalNode> nodes = new ArrayList<>();
-        LogicalNode node = root;
-        while (node != null) {
-            nodes.add(node);
-            node = switch (node) {
-                case LogicalNode.Scan _ -> null;
-                case LogicalNode.Filter filter -> filter.input();
-                case LogicalNode.Project project -> project.input();
-                case LogicalNode.LookupJoin join -> join.input();
-                case LogicalNode.Over over -> over.input();
-                case LogicalNode.WindowAggregate aggregate -> aggregate.input();
-                case LogicalNode.WindowTopN topN -> topN.input();
-            };
-        }
-        return nodes.reversed();
+        collectNodes(root, nodes);
+        return nodes;
     }
 
+    public <T extends LogicalNode> List<T> listNodes(Class<T> type) {
+        return listNodes().stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** Returns the leftmost stream. The query runs in its dataflow, and by default writes its format. */
     public StreamTable findStream() {
-        return ((LogicalNode.Scan) listNodes().getFirst()).table();
+        return listNodes(LogicalNode.Scan.class).getFirst().table();
+    }
+
+    public List<ReferenceTable> listReferenceTables() {
+        return listNodes(LogicalNode.LookupJoin.class).stream().map(LogicalNode.LookupJoin::table).distinct().toList();
+    }
+
+    public boolean readsTable(String tableName) {
+        return Stream.<Table>concat(listNodes(LogicalNode.Scan.class).stream().map(LogicalNode.Scan::table), listReferenceTables().stream())
+                .anyMatch(table -> table.name().equals(tableName));
+    }
+
+    public TimeRequirements getTimeRequirements() {
+        return TimeRequirements.combine(listNodes().stream().map(LogicalNode::getTimeRequirements).toList());
+    }
+
+    private static void collectNodes(LogicalNode node, List<LogicalNode> nodes) {
+        node.getInputs().forEach(input -> collectNodes(input, nodes));
+        nodes.add(node);
     }
 }

@@ -30,15 +30,18 @@ public sealed interface PhysicalOperator {
     /** Produces the accepted rows of the task's source partitions, in no particular order. */
     record Scan(StreamTable table) implements PhysicalOperator {}
 
+    /** Treats each row by itself, so it requires no grouping or order, and preserves both. */
+    sealed interface RowWise extends PhysicalOperator {}
+
     /** Keeps the rows for which {@code predicate} is TRUE, and reports those for which it is an error. */
-    record Filter(Expression predicate) implements PhysicalOperator {}
+    record Filter(Expression predicate) implements RowWise {}
 
     /** Removes and reports rows with an error in {@code expressions}, so that keys and arguments hold none. */
-    record ErrorFilter(List<Expression> expressions) implements PhysicalOperator {}
+    record ErrorFilter(List<Expression> expressions) implements RowWise {}
 
     /** Has the meaning of the logical lookup join. */
     record LookupJoin(ReferenceTable table, List<Expression> keys, List<String> columnNames, boolean outer)
-            implements PhysicalOperator {}
+            implements RowWise {}
 
     /**
      * Moves rows between tasks, merges them into order, or both. It ends a stage.

@@ -49,7 +49,7 @@ final class BoundaryStages {
 
     /** Returns the rows that {@code node} would consume in the first stage. */
     NodeOutput getFirstStageInput(PhysicalNode node) {
-        return Objects.requireNonNull(firstStageRowsByNodeId.get(node.inputId()));
+        return Objects.requireNonNull(firstStageRowsByNodeId.get(node.getOnlyInputId()));
     }
 
     /**

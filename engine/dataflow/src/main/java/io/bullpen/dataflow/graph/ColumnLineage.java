@@ -40,7 +40,7 @@ record ColumnLineage(
                 pane.keys().stream()
                         .filter(key -> partitionColumns.contains(key.expression()))
                         .forEach(key -> renamed.add(key.toReference()));
-            default -> {
+            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> {
                 return this;
             }
         }

@@ -107,26 +107,24 @@ final class GraphBuilder {
             StandingQuery query = output.query();
             errorOutputs.add(new ErrorOutput(query, addBuffers(query, StandingQuery.ERROR_OUTPUT, 1)));
         }
-        if (node.inputId() != null) {
-            getErrorOutputs(node.inputId()).addAll(errorOutputs);
-        }
+        node.inputIds().forEach(inputId -> getErrorOutputs(inputId).addAll(errorOutputs));
     }
 
     private boolean feedsOver(PhysicalNode node) {
         return switch (node.operator()) {
             case PhysicalOperator.Over _ -> true;
-            case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
+            case PhysicalOperator.RowWise _ ->
                 overInputIds.contains(node.id());
-            default -> false;
+            case PhysicalOperator.Scan _, PhysicalOperator.Exchange _, PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> false;
         };
     }
 
     private void collectOverInput(PhysicalNode node) {
         if (feedsOver(node)) {
-            overInputIds.add(node.inputId());
+            overInputIds.addAll(node.inputIds());
         }
         if (!feedsOver(node) || otherInputIds.contains(node.id())) {
-            otherInputIds.add(node.inputId());
+            otherInputIds.addAll(node.inputIds());
         }
     }
 
@@ -135,9 +133,9 @@ final class GraphBuilder {
     }
 
     private NodeOutput getInput(PhysicalNode node) {
-        BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
+        BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.getOnlyInputId());
         return boundaryStages == null || feedsOver(node)
-                ? Objects.requireNonNull(outputsByNodeId.get(node.inputId()))
+                ? Objects.requireNonNull(outputsByNodeId.get(node.getOnlyInputId()))
                 : boundaryStages.getFirstStageInput(node);
     }
 
@@ -148,9 +146,9 @@ final class GraphBuilder {
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
                     PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
-            default -> {}
+            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.RowNumber _ -> {}
         }
-        QueryPath path = pathsByNodeId.getOrDefault(node.inputId(), QueryPath.EMPTY);
+        QueryPath path = pathsByNodeId.getOrDefault(node.getOnlyInputId(), QueryPath.EMPTY);
         if (node.operator() instanceof PhysicalOperator.Output result) {
             pathsByQuery.put(result.query().id(), path);
             profiler.addNode(node, input, () -> 0);
@@ -189,7 +187,7 @@ final class GraphBuilder {
         var builder = new SplitPaneBuilder(
                 stages,
                 (part, rows, downstream) ->
-                        createOperator(new PhysicalNode(node.id(), node.inputId(), part), rows, downstream));
+                        createOperator(node.withOperator(part), rows, downstream));
         NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
         profiler.addNode(node, output, builder::getRetainedBytes);
         outputsByNodeId.put(node.id(), output);
@@ -197,7 +195,7 @@ final class GraphBuilder {
     }
 
     private void extendBoundaryStages(PhysicalNode node, Operator operator) {
-        BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.inputId());
+        BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.getOnlyInputId());
         if (boundaryStages == null) {
             return;
         }
@@ -205,7 +203,7 @@ final class GraphBuilder {
             boundaryStages.addBoundaries(node, over, computedRows);
         } else if (overInputIds.contains(node.id())) {
             // No query is downstream of the copy's ID, so only the original reports errors.
-            PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputId(), node.operator());
+            PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputIds(), node.operator());
             boundaryStages.addStatelessCopy(
                     node,
                     otherInputIds.contains(node.id()),

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.HashMap;
@@ -25,14 +26,17 @@ final class GraphProfiler {
 
     Map<String, OperatorProfile> profileQuery(int queryId) {
         Map<String, OperatorProfile> profiles = new TreeMap<>();
-        for (NodeCounters counters = outputsByQueryId.get(queryId);
-                counters != null;
-                counters = countersByNodeId.get(counters.node().inputId())) {
+        collectProfiles(outputsByQueryId.get(queryId), profiles);
+return profiles;
+}
+
+private void collectProfiles(@Nullable NodeCounters counters, Map<String, OperatorProfile> profiles) {
+if (counters != null) {
             profiles.put(
                     counters.node().id(),
                     new OperatorProfile(
                             counters.rows().getCount(), counters.retainedBytes().getAsLong()));
-        }
-        return profiles;
+counters.node().inputIds().forEach(inputId -> collectProfiles(countersByNodeId.get(inputId), profiles));
+}
     }
 }

@@ -16,10 +16,7 @@ record CheckpointSchedule(List<Window> windows) {
     private static final int MAX_ADVANCE_MILLIS = 500;
     private static final int MAX_POSTPONEMENT_MILLIS = 2000;
 
-    static CheckpointSchedule forNodes(List<LogicalNode> nodes) {
-        return new CheckpointSchedule(nodes.stream()
-                .filter(LogicalNode.WindowAggregate.class::isInstance)
-                .map(node -> ((LogicalNode.WindowAggregate) node).window())
+    static CheckpointSchedule forWindows(List<Window> allWindows) { return new CheckpointSchedule(allWindows.stream()
                 .filter(window -> toMillis(window.slideNanos()) >= SECOND_MILLIS)
                 .distinct()
                 .toList());

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.plan.logical.TimeRequirements;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Frame;
@@ -74,14 +75,10 @@ final class Sequencer {
         catalog = newCatalog;
         stop = Position.atTime(catalog.findStopNanos(context.id().dataflowId()));
         cutTimes = catalog.listCutTimes(context.id().dataflowId());
-        List<LogicalNode> nodes = catalog.listQueries(context.id().dataflowId()).stream()
-                .flatMap(entry -> entry.query().plan().listNodes().stream())
-                .toList();
-        checkpointSchedule = CheckpointSchedule.forNodes(nodes);
-        spanBudget.setPlan(nodes);
-        requiresWholeTimestamps = nodes.stream()
-                .anyMatch(node -> node instanceof LogicalNode.Over over
-                        && over.calls().stream().anyMatch(call -> call.frame().unit() == Frame.Unit.RANGE));
+        TimeRequirements requirements = TimeRequirements.combine(catalog.listQueries(context.id().dataflowId()).stream().map(entry -> entry.query().plan().getTimeRequirements()).toList());
+checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
+spanBudget.setEnabled(requirements.hasOverlappingWindows());
+requiresWholeTimestamps = requirements.requiresWholeTimestamps();
         tryStartStep();
     }
 

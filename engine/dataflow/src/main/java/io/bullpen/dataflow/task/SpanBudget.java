@@ -25,10 +25,7 @@ final class SpanBudget {
         this.maxStepBytes = maxStepBytes;
     }
 
-    void setPlan(List<LogicalNode> nodes) {
-        enabled = nodes.stream()
-                .anyMatch(node -> node instanceof LogicalNode.WindowAggregate aggregate
-                        && aggregate.window().slideNanos() < aggregate.window().sizeNanos());
+    void setEnabled(boolean enabled) { this.enabled = enabled;
     }
 
     /** Returns the latest end of a step from {@code start}. Only the row budget limits a step from the beginning. */

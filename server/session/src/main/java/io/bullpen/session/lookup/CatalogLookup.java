@@ -111,10 +111,6 @@ public final class CatalogLookup {
     }
 
     public static boolean readsTable(QueryEntry entry, String table) {
-        return entry.query().plan().listNodes().stream().anyMatch(node -> switch (node) {
-            case LogicalNode.Scan scan -> scan.table().name().equals(table);
-            case LogicalNode.LookupJoin join -> join.table().name().equals(table);
-            default -> false;
-        });
+        return entry.query().plan().readsTable(table);
     }
 }

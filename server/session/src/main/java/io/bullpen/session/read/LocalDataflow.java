@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -50,13 +51,7 @@ public final class LocalDataflow {
 
     private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan) {
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
-        for (LogicalNode node : plan.listNodes()) {
-            if (node instanceof LogicalNode.LookupJoin join) {
-                rowsByTable.computeIfAbsent(
-                        join.table().name(),
-                        name -> CatalogLookup.requireReference(catalog, name).computeRows(Long.MAX_VALUE));
-            }
-        }
+        for (ReferenceTable table : plan.listReferenceTables()) { rowsByTable.put(table.name(), CatalogLookup.requireReference(catalog, table.name()).computeRows(Long.MAX_VALUE)); }
         return rowsByTable;
     }
 }

@@ -62,8 +62,6 @@ final class PreviewSteps {
     }
 
     private static Stream<LogicalNode.WindowAggregate> listAggregates(LogicalPlan plan) {
-        return plan.listNodes().stream()
-                .filter(LogicalNode.WindowAggregate.class::isInstance)
-                .map(LogicalNode.WindowAggregate.class::cast);
+        return plan.listNodes(LogicalNode.WindowAggregate.class).stream();
     }
 }

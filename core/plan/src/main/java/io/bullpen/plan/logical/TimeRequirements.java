@@ -1,0 +1,33 @@
+package io.bullpen.plan.logical;
+
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.Window;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How the results of some plan nodes depend on event time. Steps, checkpoints and cuts follow from this value alone,
+ * so their code knows no node type.
+ *
+ * @param windows the windows at whose ends results become final, in the order in which rows pass them
+ * @param frames the frames from which a result is computed for each row
+ */
+public record TimeRequirements(List<Window> windows, List<Frame> frames) {
+    public static final TimeRequirements NONE = new TimeRequirements(List.of(), List.of());
+
+    public static TimeRequirements combine(List<TimeRequirements> parts) {
+        return new TimeRequirements(
+                parts.stream().flatMap(part -> part.windows.stream()).toList(),
+                parts.stream().flatMap(part -> part.frames.stream()).toList());
+    }
+
+    /** Returns true if a result depends on later rows with the same event time, which a step then must not separate. */
+    public boolean requiresWholeTimestamps() {
+        return frames.stream().anyMatch(frame -> frame.unit() == Frame.Unit.RANGE);
+    }
+
+    /** Returns true if a row is in several windows, so that the number of rows does not bound that of the results. */
+    public boolean hasOverlappingWindows() {
+        return windows.stream().anyMatch(window -> window.slideNanos() < window.sizeNanos());
+    }
+}
