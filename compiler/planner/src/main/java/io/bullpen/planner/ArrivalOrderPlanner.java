@@ -1,16 +1,15 @@
 package io.bullpen.planner;
 
-import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.PaneAggregate;
 import io.bullpen.plan.physical.PhysicalOperator.WindowMerge;
+import io.bullpen.plan.physical.PhysicalPlan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 
 /**
  * Finds the window aggregations in which FIRST_VALUE and LAST_VALUE can rely on the order of arrival. A pane and its
@@ -23,8 +22,7 @@ final class ArrivalOrderPlanner {
 
     private ArrivalOrderPlanner(List<PhysicalNode> nodes) {
         nodes.forEach(node -> nodesById.put(node.id(), node));
-        consumersByNodeId =
-                new PhysicalPlan(nodes).groupConsumers();
+        consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
     }
 
     static List<PhysicalNode> markOrderedAggregates(List<PhysicalNode> nodes) {
@@ -50,9 +48,13 @@ final class ArrivalOrderPlanner {
                         && new GroupKeys(pane.keys())
                                 .listExpressions()
                                 .containsAll(exchange.order().keys());
-            case PhysicalOperator.RowWise _ ->
-                receivesEventOrder(input, pane);
-            case PhysicalOperator.Scan _, PhysicalOperator.Over _, PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> false;
+            case PhysicalOperator.RowWise _ -> receivesEventOrder(input, pane);
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.Over _,
+                    PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> false;
         };
     }
 
@@ -66,7 +68,11 @@ final class ArrivalOrderPlanner {
             case WindowMerge merge -> !dependsOnOrder(merge.calls()) || inOrder;
             case PaneAggregate coarser -> !dependsOnOrder(coarser.calls());
             case PhysicalOperator.Exchange _ -> mergesInOrder(consumer, false);
-            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Over _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> mergesInOrder(consumer, inOrder);
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.Over _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> mergesInOrder(consumer, inOrder);
         });
     }
 
@@ -76,7 +82,12 @@ final class ArrivalOrderPlanner {
                 case WindowMerge merge
                 when dependsOnOrder(merge.calls()) -> replaceOperator(consumer, merge.withOrderedInput());
                 case WindowMerge _, PaneAggregate _ -> {}
-                case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.Over _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> markMerges(consumer);
+                case PhysicalOperator.Scan _,
+                        PhysicalOperator.RowWise _,
+                        PhysicalOperator.Exchange _,
+                        PhysicalOperator.Over _,
+                        PhysicalOperator.RowNumber _,
+                        PhysicalOperator.Output _ -> markMerges(consumer);
             }
         }
     }

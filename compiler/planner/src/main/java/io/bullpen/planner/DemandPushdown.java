@@ -96,9 +96,13 @@ final class DemandPushdown {
         Map<String, List<Domain>> consumerDemandsByNodeId = new HashMap<>();
         for (PhysicalNode node : nodes.reversed()) {
             Domain output = uniteDomains(consumerDemandsByNodeId.getOrDefault(node.id(), List.of(Domain.ALL)));
-                Domain input = deriveInputDemand(node.operator(), output);
-                inputDemandsByNodeId.put(node.id(), input);
-                for (String inputId : node.inputIds()) { consumerDemandsByNodeId.computeIfAbsent(inputId, _ -> new ArrayList<>()).add(input); }
+            Domain input = deriveInputDemand(node.operator(), output);
+            inputDemandsByNodeId.put(node.id(), input);
+            for (String inputId : node.inputIds()) {
+                consumerDemandsByNodeId
+                        .computeIfAbsent(inputId, _ -> new ArrayList<>())
+                        .add(input);
+            }
         }
     }
 
@@ -127,14 +131,17 @@ final class DemandPushdown {
         Map<String, Domain> enforcedByNodeId = new HashMap<>();
         for (PhysicalNode node : nodes) {
             List<String> inputIds = node.inputIds();
-Domain enforced = inputIds.stream().map(inputId -> enforcedByNodeId.getOrDefault(inputId, Domain.ALL)).reduce(Domain::uniteWith).orElse(Domain.ALL);
+            Domain enforced = inputIds.stream()
+                    .map(inputId -> enforcedByNodeId.getOrDefault(inputId, Domain.ALL))
+                    .reduce(Domain::uniteWith)
+                    .orElse(Domain.ALL);
             Domain demand =
                     isCostly(node.operator()) ? inputDemandsByNodeId.getOrDefault(node.id(), Domain.ALL) : Domain.ALL;
             List<Expression> conjuncts = demand.listMissingConjuncts(enforced);
             if (!conjuncts.isEmpty()) {
                 Filter filter = new Filter(Expressions.combineConjuncts(conjuncts));
                 result.add(new PhysicalNode(Digest.createName("demand", node.id()), inputIds, filter));
-inputIds = List.of(result.getLast().id());
+                inputIds = List.of(result.getLast().id());
                 enforced = enforced.restrictBy(filter.predicate());
             }
             result.add(node.withInputs(inputIds));
@@ -146,7 +153,16 @@ inputIds = List.of(result.getLast().id());
     }
 
     private static boolean isCostly(PhysicalOperator operator) {
-        return switch (operator) { case PhysicalOperator.Exchange _, PhysicalOperator.Over _, PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ -> true; case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> false; };
+        return switch (operator) {
+            case PhysicalOperator.Exchange _,
+                    PhysicalOperator.Over _,
+                    PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.WindowMerge _ -> true;
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> false;
+        };
     }
 
     /** Unites by halves, because adding one domain at a time would copy the growing union each time. */

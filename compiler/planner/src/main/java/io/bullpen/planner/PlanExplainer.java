@@ -49,7 +49,8 @@ final class PlanExplainer {
             } else if (!path.isEmpty() && path.getLast().inputIds().contains(node.id())) {
                 path.add(node);
             }
-            for (String inputId : node.inputIds()) { queryCountsByNodeId.merge(inputId, countQueries(node), Integer::sum);
+            for (String inputId : node.inputIds()) {
+                queryCountsByNodeId.merge(inputId, countQueries(node), Integer::sum);
             }
         }
     }
@@ -170,7 +171,11 @@ final class PlanExplainer {
                 case PhysicalOperator.PaneAggregate pane -> pane.owner();
                 case PhysicalOperator.Scan scan ->
                     StreamProperties.ofSource(scan.table()).routing();
-                case PhysicalOperator.RowWise _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> null;
+                case PhysicalOperator.RowWise _,
+                        PhysicalOperator.Over _,
+                        PhysicalOperator.WindowMerge _,
+                        PhysicalOperator.RowNumber _,
+                        PhysicalOperator.Output _ -> null;
             };
             if (routing != null) {
                 return "partitioning " + formatter.formatRouting(routing);

@@ -108,7 +108,7 @@ final class PlanNode {
             PlanNode consumer = consumers.iterator().next();
             if (consumer.operator.get() instanceof PhysicalOperator.Filter filter) {
                 nodes.add(new PhysicalNode(consumer.id, inputIds, filter));
-currentInputIds = List.of(consumer.id);
+                currentInputIds = List.of(consumer.id);
                 consumers = consumer.children.values();
             }
         }

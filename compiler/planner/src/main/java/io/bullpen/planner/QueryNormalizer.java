@@ -1,9 +1,7 @@
 package io.bullpen.planner;
 
-import io.bullpen.plan.logical.InputRequirements;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -13,6 +11,7 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.logical.InputRequirements;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.LookupJoin;
@@ -133,7 +132,8 @@ final class QueryNormalizer {
         List<OverCall> calls = over.calls().stream()
                 .map(call -> new OverCall(bindings.resolveCall(call.aggregate()), call.frame(), call.alpha()))
                 .toList();
-        Segment.Input input = finishInput(over, listArguments(calls.stream().map(OverCall::aggregate).toList()));
+        Segment.Input input = finishInput(
+                over, listArguments(calls.stream().map(OverCall::aggregate).toList()));
         boolean sliced = segments.isEmpty() && query.strategy() == Strategy.TIME;
         inputName = Digest.createName(sliced ? "sliced_over" : "over", inputName);
         List<StartedCall> startedCalls = new ArrayList<>();
@@ -149,7 +149,7 @@ final class QueryNormalizer {
         List<AggregateCall> calls =
                 aggregate.calls().stream().map(bindings::resolveCall).toList();
         Segment.Input input = finishInput(aggregate, listArguments(calls));
-boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : input.order() == null;
+        boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : input.order() == null;
         // A join that an argument reads must precede the panes, and any other join may follow them.
         distinguishInput(input.pipeline().findJoinsReadBy(listArguments(calls)));
         inputName = Digest.createName("window", inputName, aggregate.window());
@@ -183,8 +183,12 @@ boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE :
     }
 
     private void addTopN(LogicalNode.WindowTopN topN) {
-        Segment.Input input = finishInput(topN, bindings.resolveExpressions(topN.order().stream().map(SortKey::expression).toList()));
-inputName = Digest.createName("rank", inputName, Objects.requireNonNull(input.order()).tieBreakers());
+        Segment.Input input = finishInput(
+                topN,
+                bindings.resolveExpressions(
+                        topN.order().stream().map(SortKey::expression).toList()));
+        inputName = Digest.createName(
+                "rank", inputName, Objects.requireNonNull(input.order()).tieBreakers());
         ColumnReference rank = bindColumn(topN.rank(), "row_number");
         segments.add(new Segment.Rank(input, rank));
         eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(rank)));
@@ -203,17 +207,22 @@ inputName = Digest.createName("rank", inputName, Objects.requireNonNull(input.or
     }
 
     /** Ends {@code pipeline} at {@code node}, with the grouping and the order that it declares. */
-private Segment.Input finishInput(LogicalNode node, List<Expression> arguments) {
-InputRequirements required = node.getInputRequirements().getFirst();
-boolean needsMerge = switch (required.order()) {
-case IGNORED -> false;
-// A source row has a position, but a window result gets one only from a merge.
-case COMPARED -> !eventTieBreakers.isEmpty();
-case SEQUENTIAL -> true;
-};
-Stream<SortKey> sortKeys = required.sortKeys().stream().map(key -> new SortKey(bindings.resolveExpression(key.expression()), key.descending(), key.nullsFirst()));
-return finishInput(required.groupKeys(), arguments, needsMerge ? Stream.concat(sortKeys, eventTieBreakers.stream()).toList() : null);
-}
+    private Segment.Input finishInput(LogicalNode node, List<Expression> arguments) {
+        InputRequirements required = node.getInputRequirements().getFirst();
+        boolean needsMerge = switch (required.order()) {
+            case IGNORED -> false;
+            // A source row has a position, but a window result gets one only from a merge.
+            case COMPARED -> !eventTieBreakers.isEmpty();
+            case SEQUENTIAL -> true;
+        };
+        Stream<SortKey> sortKeys = required.sortKeys().stream()
+                .map(key ->
+                        new SortKey(bindings.resolveExpression(key.expression()), key.descending(), key.nullsFirst()));
+        return finishInput(
+                required.groupKeys(),
+                arguments,
+                needsMerge ? Stream.concat(sortKeys, eventTieBreakers.stream()).toList() : null);
+    }
 
     /**
      * Ends {@code pipeline} at a keyed operator. Predicates on its keys move to the next pipeline, so that queries
@@ -294,6 +303,4 @@ return finishInput(required.groupKeys(), arguments, needsMerge ? Stream.concat(s
     private static List<SortKey> sortAscending(Stream<Expression> keys) {
         return keys.map(key -> new SortKey(key, false, true)).toList();
     }
-
-    
 }

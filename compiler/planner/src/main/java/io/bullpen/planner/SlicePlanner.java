@@ -1,6 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -10,11 +9,10 @@ import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
+import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.StreamTable;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +49,7 @@ final class SlicePlanner {
     private SlicePlanner(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
         this.table = table;
         this.splits = splits;
-consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
+        consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
     }
 
     static List<PhysicalNode> applySplits(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
@@ -99,9 +97,7 @@ consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
             addUnchanged(node);
             return;
         }
-        resultsById.put(
-                node.id(),
-                node.withOperator( new Exchange(exchange.routing(), exchange.order(), slicing)));
+        resultsById.put(node.id(), node.withOperator(new Exchange(exchange.routing(), exchange.order(), slicing)));
         addSlicedConsumers(
                 node, new SlicedRows(slicing, owner, true, reachesOperator(node, SlicePlanner::isSplittableOver)));
     }
@@ -142,7 +138,11 @@ consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
                 .anyMatch(consumer -> condition.test(consumer.operator())
                         || switch (consumer.operator()) {
                             case Exchange _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> false;
-                            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.PaneAggregate _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> reachesOperator(consumer, condition);
+                            case PhysicalOperator.Scan _,
+                                    PhysicalOperator.RowWise _,
+                                    PhysicalOperator.PaneAggregate _,
+                                    PhysicalOperator.RowNumber _,
+                                    PhysicalOperator.Output _ -> reachesOperator(consumer, condition);
                         });
     }
 
@@ -174,7 +174,7 @@ consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
                 case PhysicalOperator.PaneAggregate pane
                 when shouldReturnSplitKeys(node, rows) -> {
                     Routing owner = new GroupKeys(pane.keys()).translateRouting(Objects.requireNonNull(rows.owner()));
-                    addUnchanged(node.withOperator( pane.withOwner(owner)));
+                    addUnchanged(node.withOperator(pane.withOwner(owner)));
                 }
                 case PhysicalOperator.WindowMerge merge ->
                     addAfterExchange(node, new Exchange(merge.placement(), null));
@@ -182,8 +182,12 @@ consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
                     addUnchanged(
                             exchange.routing() != null
                                     ? node
-                                    : node.withOperator( new Exchange(rows.owner(), exchange.order())));
-                case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.PaneAggregate _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> addSliced(node, rows);
+                                    : node.withOperator(new Exchange(rows.owner(), exchange.order())));
+                case PhysicalOperator.Scan _,
+                        PhysicalOperator.RowWise _,
+                        PhysicalOperator.PaneAggregate _,
+                        PhysicalOperator.RowNumber _,
+                        PhysicalOperator.Output _ -> addSliced(node, rows);
             }
         }
     }

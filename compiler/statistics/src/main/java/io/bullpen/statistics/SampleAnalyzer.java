@@ -84,7 +84,14 @@ public final class SampleAnalyzer {
                         join,
                         lookupTables.computeIfAbsent(
                                 join.table(), table -> new LookupTable(table, referenceRows.apply(table))));
-            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.Over _, PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> null;
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.Exchange _,
+                    PhysicalOperator.Over _,
+                    PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> null;
         };
     }
 

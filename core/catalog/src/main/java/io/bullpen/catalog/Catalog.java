@@ -1,7 +1,6 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.Collections;
 import java.util.List;

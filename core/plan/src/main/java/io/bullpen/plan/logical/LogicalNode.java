@@ -1,6 +1,5 @@
 package io.bullpen.plan.logical;
 
-import io.bullpen.plan.logical.InputRequirements.Order;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
@@ -9,6 +8,7 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.InputRequirements.Order;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
@@ -41,39 +41,48 @@ public sealed interface LogicalNode {
     /** Produces the accepted rows of {@code table}, under the table's column names. */
     @Stored("Scan")
     record Scan(@Stored("table") StreamTable table) implements LogicalNode {
-@Override
-public List<LogicalNode> getInputs() { return List.of(); }
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of();
+        }
 
-@Override
-public LogicalNode withInputs(List<LogicalNode> inputs) { return this; }
-
-}
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return this;
+        }
+    }
 
     /** Keeps the rows for which {@code predicate} is TRUE. */
     @Stored("Filter")
     record Filter(
             @Stored("input") LogicalNode input,
             @Stored("predicate") Expression predicate) implements LogicalNode {
-@Override
-public List<LogicalNode> getInputs() { return List.of(input); }
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
 
-@Override
-public LogicalNode withInputs(List<LogicalNode> inputs) { return new Filter(inputs.getFirst(), predicate); }
-
-}
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new Filter(inputs.getFirst(), predicate);
+        }
+    }
 
     /** Produces exactly {@code columns}. */
     @Stored("Project")
     record Project(
             @Stored("input") LogicalNode input,
             @Stored("columns") List<NamedExpression> columns) implements LogicalNode {
-@Override
-public List<LogicalNode> getInputs() { return List.of(input); }
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
 
-@Override
-public LogicalNode withInputs(List<LogicalNode> inputs) { return new Project(inputs.getFirst(), columns); }
-
-}
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new Project(inputs.getFirst(), columns);
+        }
+    }
 
     /**
      * Appends the columns of the reference row whose primary key equals {@code keys}, as {@code columnNames}. The keys
@@ -87,13 +96,16 @@ public LogicalNode withInputs(List<LogicalNode> inputs) { return new Project(inp
             @Stored("columnNames") List<String> columnNames,
             @Stored("outer") boolean outer)
             implements LogicalNode {
-@Override
-public List<LogicalNode> getInputs() { return List.of(input); }
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
 
-@Override
-public LogicalNode withInputs(List<LogicalNode> inputs) { return new LookupJoin(inputs.getFirst(), table, keys, columnNames, outer); }
-
-}
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new LookupJoin(inputs.getFirst(), table, keys, columnNames, outer);
+        }
+    }
 
     /** Appends one column per call. */
     @Stored("Over")
@@ -102,19 +114,27 @@ public LogicalNode withInputs(List<LogicalNode> inputs) { return new LookupJoin(
             @Stored("keys") List<Expression> keys,
             @Stored("calls") List<OverCall> calls)
             implements LogicalNode {
-@Override
-public List<LogicalNode> getInputs() { return List.of(input); }
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
 
-@Override
-public LogicalNode withInputs(List<LogicalNode> inputs) { return new Over(inputs.getFirst(), keys, calls); }
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new Over(inputs.getFirst(), keys, calls);
+        }
 
-@Override
-public List<InputRequirements> getInputRequirements() { return List.of(new InputRequirements(keys, Order.SEQUENTIAL, List.of())); }
+        @Override
+        public List<InputRequirements> getInputRequirements() {
+            return List.of(new InputRequirements(keys, Order.SEQUENTIAL, List.of()));
+        }
 
-@Override
-public TimeRequirements getTimeRequirements() { return new TimeRequirements(List.of(), calls.stream().map(OverCall::frame).toList()); }
-
-}
+        @Override
+        public TimeRequirements getTimeRequirements() {
+            return new TimeRequirements(
+                    List.of(), calls.stream().map(OverCall::frame).toList());
+        }
+    }
 
     /** Produces the keys, the window bounds and the calls, once for each window and key that has a row. */
     @Stored("WindowAggregate")
@@ -126,19 +146,29 @@ public TimeRequirements getTimeRequirements() { return new TimeRequirements(List
             @Stored("windowEnd") ColumnReference windowEnd,
             @Stored("calls") List<AggregateCall> calls)
             implements LogicalNode {
-@Override
-public List<LogicalNode> getInputs() { return List.of(input); }
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
 
-@Override
-public LogicalNode withInputs(List<LogicalNode> inputs) { return new WindowAggregate(inputs.getFirst(), window, keys, windowStart, windowEnd, calls); }
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new WindowAggregate(inputs.getFirst(), window, keys, windowStart, windowEnd, calls);
+        }
 
-@Override
-public List<InputRequirements> getInputRequirements() { return List.of(new InputRequirements(keys.stream().map(NamedExpression::expression).toList(), calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? Order.COMPARED : Order.IGNORED, List.of())); }
+        @Override
+        public List<InputRequirements> getInputRequirements() {
+            return List.of(new InputRequirements(
+                    keys.stream().map(NamedExpression::expression).toList(),
+                    calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? Order.COMPARED : Order.IGNORED,
+                    List.of()));
+        }
 
-@Override
-public TimeRequirements getTimeRequirements() { return new TimeRequirements(List.of(window), List.of()); }
-
-}
+        @Override
+        public TimeRequirements getTimeRequirements() {
+            return new TimeRequirements(List.of(window), List.of());
+        }
+    }
 
     /**
      * Keeps the first {@code limit} window results of each window and {@code keys}, and appends their 1-based BIGINT
@@ -152,14 +182,19 @@ public TimeRequirements getTimeRequirements() { return new TimeRequirements(List
             @Stored("limit") int limit,
             @Stored("rank") ColumnReference rank)
             implements LogicalNode {
-@Override
-public List<LogicalNode> getInputs() { return List.of(input); }
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
 
-@Override
-public LogicalNode withInputs(List<LogicalNode> inputs) { return new WindowTopN(inputs.getFirst(), keys, order, limit, rank); }
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new WindowTopN(inputs.getFirst(), keys, order, limit, rank);
+        }
 
-@Override
-public List<InputRequirements> getInputRequirements() { return List.of(new InputRequirements(keys, Order.SEQUENTIAL, order)); }
-
-}
+        @Override
+        public List<InputRequirements> getInputRequirements() {
+            return List.of(new InputRequirements(keys, Order.SEQUENTIAL, order));
+        }
+    }
 }

@@ -1,13 +1,13 @@
 package io.bullpen.plan.logical;
 
-import java.util.stream.Stream;
-import io.bullpen.plan.table.Table;
-import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.data.Column;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A complete query. Its result key is the keys of the last Over, WindowAggregate or WindowTopN node, whether or not
@@ -35,16 +35,22 @@ public record LogicalPlan(
     }
 
     public List<ReferenceTable> listReferenceTables() {
-        return listNodes(LogicalNode.LookupJoin.class).stream().map(LogicalNode.LookupJoin::table).distinct().toList();
+        return listNodes(LogicalNode.LookupJoin.class).stream()
+                .map(LogicalNode.LookupJoin::table)
+                .distinct()
+                .toList();
     }
 
     public boolean readsTable(String tableName) {
-        return Stream.<Table>concat(listNodes(LogicalNode.Scan.class).stream().map(LogicalNode.Scan::table), listReferenceTables().stream())
+        return Stream.<Table>concat(
+                        listNodes(LogicalNode.Scan.class).stream().map(LogicalNode.Scan::table),
+                        listReferenceTables().stream())
                 .anyMatch(table -> table.name().equals(tableName));
     }
 
     public TimeRequirements getTimeRequirements() {
-        return TimeRequirements.combine(listNodes().stream().map(LogicalNode::getTimeRequirements).toList());
+        return TimeRequirements.combine(
+                listNodes().stream().map(LogicalNode::getTimeRequirements).toList());
     }
 
     private static void collectNodes(LogicalNode node, List<LogicalNode> nodes) {

@@ -3,7 +3,6 @@ package io.bullpen.plan.logical;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.Window;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * How the results of some plan nodes depend on event time. Steps, checkpoints and cuts follow from this value alone,

@@ -2,8 +2,8 @@ package io.bullpen.plan.physical;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 
 /** The shared operator tree of all queries in a dataflow. Each node follows its input, and the scan is first. */
 public record PhysicalPlan(List<PhysicalNode> nodes) {
@@ -11,7 +11,10 @@ public record PhysicalPlan(List<PhysicalNode> nodes) {
     public Map<String, List<PhysicalNode>> groupConsumers() {
         Map<String, List<PhysicalNode>> consumers = new HashMap<>();
         for (PhysicalNode node : nodes) {
-            node.inputIds().forEach(inputId -> consumers.computeIfAbsent(inputId, _ -> new ArrayList<>()).add(node));
+            node.inputIds()
+                    .forEach(inputId -> consumers
+                            .computeIfAbsent(inputId, _ -> new ArrayList<>())
+                            .add(node));
         }
         return consumers;
     }

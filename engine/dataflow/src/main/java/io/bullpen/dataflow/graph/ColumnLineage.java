@@ -40,7 +40,11 @@ record ColumnLineage(
                 pane.keys().stream()
                         .filter(key -> partitionColumns.contains(key.expression()))
                         .forEach(key -> renamed.add(key.toReference()));
-            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> {
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.Exchange _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> {
                 return this;
             }
         }

@@ -113,9 +113,13 @@ final class GraphBuilder {
     private boolean feedsOver(PhysicalNode node) {
         return switch (node.operator()) {
             case PhysicalOperator.Over _ -> true;
-            case PhysicalOperator.RowWise _ ->
-                overInputIds.contains(node.id());
-            case PhysicalOperator.Scan _, PhysicalOperator.Exchange _, PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> false;
+            case PhysicalOperator.RowWise _ -> overInputIds.contains(node.id());
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.Exchange _,
+                    PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> false;
         };
     }
 
@@ -146,7 +150,10 @@ final class GraphBuilder {
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
                     PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
-            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.RowNumber _ -> {}
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.Exchange _,
+                    PhysicalOperator.RowNumber _ -> {}
         }
         QueryPath path = pathsByNodeId.getOrDefault(node.getOnlyInputId(), QueryPath.EMPTY);
         if (node.operator() instanceof PhysicalOperator.Output result) {
@@ -185,9 +192,7 @@ final class GraphBuilder {
     private void addSplitPane(
             PhysicalNode node, PhysicalOperator.PaneAggregate pane, NodeOutput input, QueryPath path) {
         var builder = new SplitPaneBuilder(
-                stages,
-                (part, rows, downstream) ->
-                        createOperator(node.withOperator(part), rows, downstream));
+                stages, (part, rows, downstream) -> createOperator(node.withOperator(part), rows, downstream));
         NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
         profiler.addNode(node, output, builder::getRetainedBytes);
         outputsByNodeId.put(node.id(), output);

@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.graph;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the rows of every node, once per batch. */
 final class GraphProfiler {
@@ -27,16 +27,16 @@ final class GraphProfiler {
     Map<String, OperatorProfile> profileQuery(int queryId) {
         Map<String, OperatorProfile> profiles = new TreeMap<>();
         collectProfiles(outputsByQueryId.get(queryId), profiles);
-return profiles;
-}
+        return profiles;
+    }
 
-private void collectProfiles(@Nullable NodeCounters counters, Map<String, OperatorProfile> profiles) {
-if (counters != null) {
+    private void collectProfiles(@Nullable NodeCounters counters, Map<String, OperatorProfile> profiles) {
+        if (counters != null) {
             profiles.put(
                     counters.node().id(),
                     new OperatorProfile(
                             counters.rows().getCount(), counters.retainedBytes().getAsLong()));
-counters.node().inputIds().forEach(inputId -> collectProfiles(countersByNodeId.get(inputId), profiles));
-}
+            counters.node().inputIds().forEach(inputId -> collectProfiles(countersByNodeId.get(inputId), profiles));
+        }
     }
 }

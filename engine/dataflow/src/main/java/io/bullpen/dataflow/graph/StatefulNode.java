@@ -50,7 +50,13 @@ final class StatefulNode {
                 keys = over.keys();
                 placement = over.placement();
             }
-            case PhysicalOperator.Scan _, PhysicalOperator.RowWise _, PhysicalOperator.Exchange _, PhysicalOperator.PaneAggregate _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> throw new IllegalArgumentException("node " + node.id() + " has no state");
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.Exchange _,
+                    PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ ->
+                throw new IllegalArgumentException("node " + node.id() + " has no state");
         }
     }
 

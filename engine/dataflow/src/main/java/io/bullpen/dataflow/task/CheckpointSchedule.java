@@ -2,7 +2,6 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Window;
-import io.bullpen.plan.logical.LogicalNode;
 import java.util.List;
 
 /**
@@ -16,7 +15,8 @@ record CheckpointSchedule(List<Window> windows) {
     private static final int MAX_ADVANCE_MILLIS = 500;
     private static final int MAX_POSTPONEMENT_MILLIS = 2000;
 
-    static CheckpointSchedule forWindows(List<Window> allWindows) { return new CheckpointSchedule(allWindows.stream()
+    static CheckpointSchedule forWindows(List<Window> allWindows) {
+        return new CheckpointSchedule(allWindows.stream()
                 .filter(window -> toMillis(window.slideNanos()) >= SECOND_MILLIS)
                 .distinct()
                 .toList());

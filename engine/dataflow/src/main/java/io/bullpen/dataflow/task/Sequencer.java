@@ -1,10 +1,8 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.plan.logical.TimeRequirements;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Position;
-import io.bullpen.plan.expression.Frame;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.TimeRequirements;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
@@ -75,10 +73,13 @@ final class Sequencer {
         catalog = newCatalog;
         stop = Position.atTime(catalog.findStopNanos(context.id().dataflowId()));
         cutTimes = catalog.listCutTimes(context.id().dataflowId());
-        TimeRequirements requirements = TimeRequirements.combine(catalog.listQueries(context.id().dataflowId()).stream().map(entry -> entry.query().plan().getTimeRequirements()).toList());
-checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
-spanBudget.setEnabled(requirements.hasOverlappingWindows());
-requiresWholeTimestamps = requirements.requiresWholeTimestamps();
+        TimeRequirements requirements =
+                TimeRequirements.combine(catalog.listQueries(context.id().dataflowId()).stream()
+                        .map(entry -> entry.query().plan().getTimeRequirements())
+                        .toList());
+        checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
+        spanBudget.setEnabled(requirements.hasOverlappingWindows());
+        requiresWholeTimestamps = requirements.requiresWholeTimestamps();
         tryStartStep();
     }
 

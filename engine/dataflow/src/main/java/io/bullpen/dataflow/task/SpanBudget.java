@@ -1,8 +1,6 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.data.Position;
-import io.bullpen.plan.logical.LogicalNode;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +23,8 @@ final class SpanBudget {
         this.maxStepBytes = maxStepBytes;
     }
 
-    void setEnabled(boolean enabled) { this.enabled = enabled;
+    void setEnabled(boolean enabled) {
+        this.enabled = enabled;
     }
 
     /** Returns the latest end of a step from {@code start}. Only the row budget limits a step from the beginning. */

@@ -1,14 +1,13 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.planner.Planner;
 import io.bullpen.runtime.Step;
 import io.bullpen.session.lookup.CatalogLookup;
@@ -51,7 +50,11 @@ public final class LocalDataflow {
 
     private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan) {
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
-        for (ReferenceTable table : plan.listReferenceTables()) { rowsByTable.put(table.name(), CatalogLookup.requireReference(catalog, table.name()).computeRows(Long.MAX_VALUE)); }
+        for (ReferenceTable table : plan.listReferenceTables()) {
+            rowsByTable.put(
+                    table.name(),
+                    CatalogLookup.requireReference(catalog, table.name()).computeRows(Long.MAX_VALUE));
+        }
         return rowsByTable;
     }
 }
