@@ -37,6 +37,18 @@ side outputs are untouched. On the busy path, a fetch has one more future stage,
 - **The limit of 8 GiB is a trade.** Without one, a partition to which no key hashes would grow the archive until the brokers' disks were full,
   which stops every producer.
 
+## When the records really are gone
+
+| Option | Outcome |
+| --- | --- |
+| Skip the lost offsets and keep the checkpoint's state | Rejected. Output is committed ahead of the checkpoint, so a running total could fall below a published one. Windows would be partial, and no verifier could repeat any later row. |
+| Restart at `'latest'` | Rejected. It discards every retained record, which can be days of them. |
+| New versions with empty state, from a time above the lost records | Chosen. Each later row is again a function of retained input. |
+
+The gap stores the end offsets of the output topics, because the verifier cannot tell the rows of two versions apart otherwise.
+The time of the lost records is an estimate: the earlier of the first remaining row's Kafka timestamp, and the event times of the first
+100 offsets plus the lateness. A lost record that was ahead of its own Kafka timestamp can lie above it.
+
 ## Tests
 
 `RetentionTest` has the directed cases. A quarter of the simulated seeds remove all source records after a pause, and the reference then

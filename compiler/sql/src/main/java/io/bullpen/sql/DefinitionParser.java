@@ -56,12 +56,7 @@ final class DefinitionParser {
 
     Statement readAlter() {
         return switch (readObjectKind()) {
-            case TABLE -> {
-                String table = data.readTableName();
-                yield cursor.peekToken().matches("set")
-                        ? new Statement.SetTableOptions(table, TableParser.readChangedOptions(cursor))
-                        : readAdvanceWatermark(table);
-            }
+            case TABLE -> readAlterTable(data.readTableName());
             case USER -> readUserAttributes();
             case QUERY -> {
                 String name = readName();
@@ -71,9 +66,19 @@ final class DefinitionParser {
         };
     }
 
+    private Statement readAlterTable(String table) {
+        if (cursor.tryConsume("resume")) {
+            cursor.expectTokens("after", "gap");
+            return new Statement.ResumeAfterGap(table);
+        }
+        return cursor.peekToken().matches("set")
+                ? new Statement.SetTableOptions(table, TableParser.readChangedOptions(cursor))
+                : readAdvanceWatermark(table);
+    }
+
     private Statement readAdvanceWatermark(String table) {
         if (!cursor.tryConsume("advance")) {
-            throw cursor.createSyntaxError("ADVANCE WATERMARK or SET");
+            throw cursor.createSyntaxError("RESUME AFTER GAP, ADVANCE WATERMARK or SET");
         }
         cursor.expectTokens("watermark", "to");
         cursor.tryConsume("timestamp");

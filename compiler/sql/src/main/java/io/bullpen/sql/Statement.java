@@ -48,6 +48,9 @@ public sealed interface Statement {
     record AdvanceWatermark(
             String table, long timeNanos, @Nullable Integer partition, boolean force) implements Statement {}
 
+    /** Restarts the failed queries of a stream after the records that they have lost. */
+    record ResumeAfterGap(String table) implements Statement {}
+
     /** Changes some of the options of a stream, and keeps the others. */
     record SetTableOptions(String table, Map<String, String> options) implements Statement {
         /** The options that can change after {@code CREATE TABLE}. */

@@ -2,6 +2,7 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the number of transactions applied
  * @param nextId an ID that no query or dataflow has had
  * @param queries by ID, including dropped queries, which have an end time
+ * @param gaps oldest first
  */
 public record Catalog(
         @Stored("version") long version,
@@ -31,7 +33,8 @@ public record Catalog(
         @Stored("references") SortedMap<String, ReferenceEntry> references,
         @Stored("queries") SortedMap<Integer, QueryEntry> queries,
         @Stored("dataflows") SortedMap<Integer, DataflowEntry> dataflows,
-        @Stored("plans") SortedMap<Integer, PlanEntry> plans) {
+        @Stored("plans") SortedMap<Integer, PlanEntry> plans,
+        @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,
@@ -41,7 +44,8 @@ public record Catalog(
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
-            new TreeMap<>());
+            new TreeMap<>(),
+            List.of());
 
     public Catalog {
         users = Collections.unmodifiableSortedMap(users);
@@ -62,6 +66,7 @@ public record Catalog(
         SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
         SortedMap<Integer, DataflowEntry> newDataflows = new TreeMap<>(dataflows);
         SortedMap<Integer, PlanEntry> newPlans = new TreeMap<>(plans);
+        List<SourceGap> newGaps = new ArrayList<>(gaps);
         for (CatalogChange change : changes) {
             switch (change) {
                 case LeaderEntry entry -> newLeader = entry;
@@ -77,6 +82,7 @@ public record Catalog(
                     newDataflows.put(entry.id(), entry);
                     newNextId = Math.max(newNextId, entry.id() + 1);
                 }
+                case SourceGap gap -> newGaps.add(gap);
                 case PlanEntry entry -> newPlans.put(entry.dataflowId(), entry);
                 case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
@@ -100,6 +106,7 @@ public record Catalog(
                 case CatalogChange.RemoveTable(String table) -> {
                     newStreams.remove(table);
                     newReferences.remove(table);
+                    newGaps.removeIf(gap -> gap.table().equals(table));
                 }
                 case CatalogChange.TakeSnapshot _ -> {}
                 case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
@@ -119,11 +126,16 @@ public record Catalog(
                 newReferences,
                 newQueries,
                 newDataflows,
-                newPlans);
+                newPlans,
+                List.copyOf(newGaps));
     }
 
     public Optional<UserEntry> findUser(String name) {
         return Optional.ofNullable(users.get(name));
+    }
+
+    public List<SourceGap> listGaps(String table) {
+        return gaps.stream().filter(gap -> gap.table().equals(table)).toList();
     }
 
     public PlanEntry getPlan(int dataflowId) {

@@ -12,6 +12,7 @@ public sealed interface CatalogChange
                 DataflowEntry,
                 PlanEntry,
                 UserEntry,
+                SourceGap,
                 CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.SetTiming,

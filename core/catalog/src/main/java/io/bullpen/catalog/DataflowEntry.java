@@ -55,6 +55,14 @@ public record DataflowEntry(
                 1, false, List.of(), new Generation.Recovery(0, start, OutputPositions.NONE, Map.of(), Map.of()));
     }
 
+    /** Returns a time above what earlier generations and merged dataflows have committed, or {@code Long.MIN_VALUE}. */
+    public long computeEarliestCutNanos() {
+        // The source of a merge may have committed its output up to the merge before this dataflow arrives there.
+        return merges.stream()
+                .mapToLong(Merge::timeNanos)
+                .reduce(proposeGeneration().recovery().computeEarliestCutNanos(), Math::max);
+    }
+
     /** Returns the offsets of {@code partition} whose late and rejected records this dataflow commits. */
     public Optional<OffsetRange> findSideOutputRange(int partition) {
         OffsetRange range = sideOutputRanges.get(partition);

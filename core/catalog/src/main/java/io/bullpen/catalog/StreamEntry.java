@@ -58,7 +58,7 @@ public record StreamEntry(
         return new StreamEntry(newTable, timing, topicId, partitionCount, advances, committedSideOutputs, marks);
     }
 
-    StreamEntry withTiming(StreamTiming newTiming) {
+    public StreamEntry withTiming(StreamTiming newTiming) {
         return new StreamEntry(table, newTiming, topicId, partitionCount, advances, committedSideOutputs, marks);
     }
 

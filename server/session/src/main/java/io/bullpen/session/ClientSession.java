@@ -81,6 +81,7 @@ final class ClientSession implements SqlSession {
             case Statement.Drop drop -> prepareDrop(drop);
             case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
+            case Statement.ResumeAfterGap resume -> Execution.withoutRows(() -> writes.resumeAfterGap(resume));
             case Statement.CopyIn copy -> Execution.withoutRows(() -> writes.startCopy(copy));
             case Statement.Insert insert -> Execution.withoutRows(() -> writes.insertRows(insert));
             case Statement.Update update -> Execution.withoutRows(() -> writes.updateRows(update));

@@ -117,6 +117,12 @@ final class WriteCommands {
         return new Result.Completion("ALTER TABLE");
     }
 
+    Result resumeAfterGap(Statement.ResumeAfterGap statement) throws InterruptedException {
+        checkTablePrivilege();
+        awaitChange(notices -> editor.resumeAfterGap(statement, notices));
+        return new Result.Completion("ALTER TABLE");
+    }
+
     Result startCopy(Statement.CopyIn statement) {
         checkTablePrivilege();
         ReferenceTable table = CatalogLookup.requireReference(control.getCatalog(), statement.table())

@@ -119,6 +119,10 @@ public final class CatalogEditor {
         return enqueueStatement(notices, context -> WatermarkChanges.advanceWatermark(context, statement));
     }
 
+    public CompletableFuture<Catalog> resumeAfterGap(Statement.ResumeAfterGap statement, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> new GapResumption(context, statement.table()).resumeQueries());
+    }
+
     /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
     public CompletableFuture<RowEdit> editRows(
             String table, Function<TableVersion, RowEdit> editor, Consumer<String> notices) {

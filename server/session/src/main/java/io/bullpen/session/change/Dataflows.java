@@ -52,7 +52,7 @@ final class Dataflows {
         if (dataflow.error() != null) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "queries on table \"%s\" have failed (%s); drop those that SHOW QUERIES lists as failed first"
+                    "queries on table \"%s\" have failed (%s); run ALTER TABLE \"%1$s\" RESUME AFTER GAP, or drop those that SHOW QUERIES lists as failed first"
                             .formatted(dataflow.table(), dataflow.error()));
         }
     }

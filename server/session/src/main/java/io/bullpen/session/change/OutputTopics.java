@@ -60,7 +60,7 @@ final class OutputTopics {
         return deleteTopics(context, listSideOutputs(context.namespace(), name));
     }
 
-    private static List<String> listSideOutputs(Namespace namespace, String table) {
+    static List<String> listSideOutputs(Namespace namespace, String table) {
         return List.of(
                 namespace.getLatePartition(table).topic(),
                 namespace.getRejectedPartition(table).topic());
@@ -98,7 +98,7 @@ final class OutputTopics {
     }
 
     /** Brokers learn of a deletion one by one, so a topic can be described after {@code PURGE} and then be missing. */
-    private static CompletableFuture<List<OffsetRange>> listOffsetsIfPresent(ChangeContext context, String topic) {
+    static CompletableFuture<List<OffsetRange>> listOffsetsIfPresent(ChangeContext context, String topic) {
         return context.log()
                 .listOffsets(topic)
                 .exceptionallyCompose(failure -> Scope.unwrapFailure(failure) instanceof LogException cause

@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -39,6 +40,19 @@ public record QueryDraft(
                 Objects.requireNonNullElse(options.format(), plan.findStream().format()),
                 Objects.requireNonNullElseGet(
                         options.partitionCount(), () -> Planner.choosePartitionCount(plan, context.statistics())));
+    }
+
+    /** Returns the draft of a successor of {@code old} with the same definition. */
+    static QueryDraft copyOf(QueryEntry old, QueryOptions options) {
+        StandingQuery query = old.query();
+        return new QueryDraft(
+                query.name(),
+                old.sql(),
+                options,
+                query.plan(),
+                new Partitioning(query.strategy(), query.placement()),
+                query.format(),
+                query.partitionCount());
     }
 
     /** Returns this draft with the forced strategy, or else the cheapest. */

@@ -7,7 +7,6 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.planner.Partitioning;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.sql.Statement;
@@ -27,14 +26,7 @@ final class QueryResumption {
         QueryEntry old = CatalogLookup.requireQuery(context.catalog(), statement.name());
         checkStatement(context, statement, old);
         StandingQuery query = old.query();
-        QueryDraft draft = new QueryDraft(
-                query.name(),
-                old.sql(),
-                statement.options(),
-                query.plan(),
-                new Partitioning(query.strategy(), query.placement()),
-                query.format(),
-                query.partitionCount());
+        QueryDraft draft = QueryDraft.copyOf(old, statement.options());
         long endNanos = Math.max(old.endNanos(), old.outputStartNanos());
         QueryPlacement placement = new QueryPlacement(
                 context,

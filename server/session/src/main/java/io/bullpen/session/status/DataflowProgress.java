@@ -46,7 +46,9 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
             case STARTING, RECOVERING -> "waiting for workers to start the tasks; see SHOW WORKERS";
             case RUNNING -> null;
             case STALLED -> explainStall(findStalledPartition().orElseThrow());
-            case FAILED -> dataflow.error();
+            case FAILED ->
+                "%s; to continue with empty state and keep the published results, run ALTER TABLE \"%s\" RESUME AFTER GAP"
+                        .formatted(dataflow.error(), dataflow.table());
         };
     }
 

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Column;
@@ -68,6 +69,15 @@ public final class ObjectDescription {
                 "watermark",
                 "%s - INTERVAL '%s' SECOND"
                         .formatted(table.columns().get(table.timeColumnIndex()).name(), latenessSeconds));
+        for (SourceGap gap : catalog.listGaps(table.name())) {
+            addProperty(
+                    "gap",
+                    "from %s to %s, because %s"
+                            .formatted(
+                                    StatusViews.formatTime(gap.startNanos(), "the beginning"),
+                                    StatusViews.formatTime(gap.endNanos(), "the beginning"),
+                                    gap.cause()));
+        }
         addProperty("late topic", namespace.getLatePartition(table.name()).topic());
         addProperty(
                 "rejected topic", namespace.getRejectedPartition(table.name()).topic());

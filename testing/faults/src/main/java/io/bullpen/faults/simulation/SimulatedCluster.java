@@ -135,6 +135,7 @@ public final class SimulatedCluster {
             case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});
             case Statement.SetTableOptions set -> editor.setTableOptions(set);
             case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
+            case Statement.ResumeAfterGap resume -> editor.resumeAfterGap(resume, _ -> {});
             default -> throw new IllegalArgumentException("the simulation cannot execute " + sql);
         });
     }

@@ -40,6 +40,9 @@ public final class Auditor {
                 .filter(dataflow -> dataflow.error() != null)
                 .forEach(dataflow -> warnings.add("dataflow %d has stopped reading %s: %s"
                         .formatted(dataflow.id(), dataflow.table(), dataflow.error())));
+        catalog.gaps()
+                .forEach(gap -> warnings.add("%s has a gap, before which its side outputs are not audited: %s"
+                        .formatted(gap.table(), gap.cause())));
         Map<String, OutputHash> outputs = catalog.queries().values().parallelStream()
                 .filter(QueryEntry::isCurrent)
                 .collect(Collectors.toMap(

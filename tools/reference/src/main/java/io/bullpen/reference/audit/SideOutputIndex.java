@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.RecordStore;
 import java.io.IOException;
@@ -28,9 +30,11 @@ final class SideOutputIndex {
     /** By source partition and offset, the number of records. */
     private final Map<Integer, NavigableMap<Long, Integer>> recordCounts = new HashMap<>();
 
-    SideOutputIndex(RecordStore store, String topic) {
-        this.topic = topic;
-        store.scanTopic(topic, this::addRecord);
+    SideOutputIndex(RecordStore store, LogPartition partition, RecordedGaps gaps) {
+        topic = partition.topic();
+        gaps.omitEarlierOutput(topic, store.listOffsets(topic)).stream()
+                .findFirst()
+                .ifPresent(range -> store.scanRange(partition, range, this::addRecord));
     }
 
     /** Returns the problems, unless the records within {@code range} are exactly one per expected offset. */

@@ -11,6 +11,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.source.PartitionClassifier;
 import io.bullpen.reference.source.RecordOutcome;
+import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 final class StreamAuditor {
     private final RecordStore store;
     private final StreamEntry stream;
+    private final RecordedGaps gaps;
     private final SideOutputIndex late;
     private final SideOutputIndex rejected;
 
@@ -47,9 +49,9 @@ final class StreamAuditor {
         this.store = store;
         this.stream = stream;
         String table = stream.table().name();
-        late = new SideOutputIndex(store, namespace.getLatePartition(table).topic());
-        rejected =
-                new SideOutputIndex(store, namespace.getRejectedPartition(table).topic());
+        gaps = new RecordedGaps(catalog);
+        late = new SideOutputIndex(store, namespace.getLatePartition(table), gaps);
+        rejected = new SideOutputIndex(store, namespace.getRejectedPartition(table), gaps);
     }
 
     /** Audits what one dataflow has read. {@code marks} are its marks in time order. */
@@ -122,7 +124,9 @@ final class StreamAuditor {
             }
         });
         RecordCounts counts = new RecordCounts(acceptedCount.sum(), lateOffsets.size(), rejectedOffsets.size());
-        Predicate<Long> mayBeUncommitted = offset -> isAheadOfWriter(range.partition(), offset);
+        long firstCoveredOffset = gaps.findFirstCoveredOffset(range.table(), range.partition());
+        Predicate<Long> mayBeUncommitted =
+                offset -> offset < firstCoveredOffset || isAheadOfWriter(range.partition(), offset);
         List<String> problems = new ArrayList<>(late.compareOffsets(range, lateOffsets, mayBeUncommitted));
         problems.addAll(rejected.compareOffsets(range, rejectedOffsets, mayBeUncommitted));
         if (!counts.equals(range.counts())) {

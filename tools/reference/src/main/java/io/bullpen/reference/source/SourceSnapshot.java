@@ -33,7 +33,7 @@ public record SourceSnapshot(StreamTable table, List<OffsetRange> ranges, List<S
         List<SourcePoint> advances = new ArrayList<>(stream.advances());
         for (int partition = 0; partition < ranges.size(); partition++) {
             OffsetRange stored = ranges.get(partition);
-            if (stored.start() > 0) {
+            if (stored.start() > 0 || !catalog.listGaps(name).isEmpty()) {
                 SourcePoint start = findStartPoint(catalog, stream.table(), partition, stored.start());
                 ranges.set(partition, new OffsetRange(start.offset(), stored.end()));
                 advances.add(start);

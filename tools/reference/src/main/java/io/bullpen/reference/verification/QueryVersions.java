@@ -5,12 +5,13 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.source.RecordedGaps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The queries that have written one result topic, oldest first. Each replaced its predecessor. */
+/** The queries that have written one result topic since its last gap, oldest first. Each replaced its predecessor. */
 public record QueryVersions(List<QueryEntry> entries) {
     /** Returns one element per query name. A query that was dropped before its name was reused has lost its topic. */
     static List<QueryVersions> listAll(Catalog catalog) {
@@ -18,7 +19,8 @@ public record QueryVersions(List<QueryEntry> entries) {
         for (QueryEntry entry : catalog.queries().values()) {
             List<QueryEntry> entries =
                     entriesByName.computeIfAbsent(entry.query().name(), _ -> new ArrayList<>());
-            entries.removeIf(older -> !older.topic().equals(entry.topic()));
+            entries.removeIf(
+                    older -> !older.topic().equals(entry.topic()) || new RecordedGaps(catalog).followsGap(entry));
             entries.add(entry);
         }
         return entriesByName.values().stream().map(QueryVersions::new).toList();

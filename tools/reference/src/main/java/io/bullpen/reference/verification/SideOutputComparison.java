@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.reference.source.RecordOutcome;
+import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.source.SourceSnapshot;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,10 @@ final class SideOutputComparison {
                             .map(SourcePoint::offset)
                             .orElse(0L));
         }
+        RecordedGaps gaps = new RecordedGaps(catalog);
+        Arrays.setAll(
+                firstRequiredOffsets,
+                partition -> Math.max(firstRequiredOffsets[partition], gaps.findFirstCoveredOffset(table, partition)));
     }
 
     TopicComparison getLate() {

@@ -4,6 +4,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.store.TopicCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -47,9 +48,10 @@ final class TopicComparison {
         this.context = context;
         this.topic = topic;
         this.normalizer = normalizer;
-        cursor = new TopicCursor(context.store(), topic, context.getRanges(topic));
+        RecordedGaps gaps = new RecordedGaps(context.catalog());
+        cursor = new TopicCursor(context.store(), topic, gaps.omitEarlierOutput(topic, context.getRanges(topic)));
         matcher = new SequenceMatcher(context.getRanges(topic).size(), valueFormatter);
-        if (context.getRanges(topic).stream().anyMatch(range -> range.start() > 0)) {
+        if (gaps.lacksLaterOutput(topic, context.getRanges(topic))) {
             matcher.reportDifference(null, "retention has removed the first records, so it cannot be compared");
         }
     }

@@ -1,0 +1,27 @@
+package io.bullpen.catalog;
+
+import io.bullpen.data.Stored;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An interval of event time for which failed queries have incomplete results or none, because their input or state was
+ * lost. Each query continues after it as a new version with empty state.
+ *
+ * @param cause the error of the failed dataflow
+ * @param startNanos the time below which the results are complete
+ * @param endNanos the start of the new versions
+ * @param resultOffsets by ID of a new version, the end offsets of its topic before its first row
+ * @param sideOutputOffsets by name, the end offsets of the late and the rejected topic
+ * @param sourceOffsets by partition, an offset from which no side output lies below {@code sideOutputOffsets}
+ */
+@Stored("SourceGap")
+public record SourceGap(
+        @Stored("table") String table,
+        @Stored("cause") String cause,
+        @Stored("startNanos") long startNanos,
+        @Stored("endNanos") long endNanos,
+        @Stored("resultOffsets") Map<Integer, List<Long>> resultOffsets,
+        @Stored("sideOutputOffsets") Map<String, List<Long>> sideOutputOffsets,
+        @Stored("sourceOffsets") List<Long> sourceOffsets)
+        implements CatalogChange {}
