@@ -104,6 +104,8 @@ run_bullpen() {
     [[ " $* " != *" --help "* ]] || command=help
     [[ ! $command =~ ^(coordinator|worker|broker)$ ]] || option_files+=("@$options_directory/node.options")
     [[ ! $command =~ ^(worker|broker)$ ]] || option_files+=("@$options_directory/collector.options")
+    # The JVM decodes arguments and file names in the encoding of the locale, which no Java option overrides.
+    export LC_ALL=C.UTF-8
     # shellcheck disable=SC2046,SC2086 # The options are lists of words.
     exec "$JAVA_HOME/bin/java" "${option_files[@]}" $(list_heap_options "$command") ${BULLPEN_JAVA_OPTIONS:-} \
         -Dbullpen.home="$BULLPEN_HOME" --class-path "$library_directory/*" io.bullpen.cli.BullpenCommand "$@"

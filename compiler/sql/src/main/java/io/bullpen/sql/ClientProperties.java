@@ -4,19 +4,40 @@ import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.lexer.Token;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Validates the {@code 'properties.*'} options of a stream on another Kafka cluster. */
-final class ClientProperties {
+/** Validates Kafka client properties, such as the {@code 'properties.*'} options of a stream on another cluster. */
+public final class ClientProperties {
     private static final String SERVERS_OPTION = StreamTable.PROPERTY_PREFIX + "bootstrap.servers";
     private static final Pattern SECRET_NAME = Pattern.compile(".*(password|passphrase|secret|jaas|keystore\\.key).*");
     private static final Pattern REFERENCE = Pattern.compile("\\$\\{(env:\\w+|file:[^:}]+:[^:}]+)}");
 
+    private static final Pattern CONNECTION_PROPERTY = Pattern.compile(
+            "(ssl|sasl|socket|metadata|metrics?|reconnect|retry)\\..+|config\\.providers.*|security\\.(protocol|providers)"
+                    + "|bootstrap\\.servers|client\\.(id|dns\\.lookup)|(request|default\\.api)\\.timeout\\.ms|retries"
+                    + "|connections\\.max\\.idle\\.ms|(send|receive)\\.buffer\\.bytes|compression\\.type");
+
     private ClientProperties() {}
+
+    /** Returns why {@code name} is refused, if it is. Kafka's client would ignore it. */
+    public static Optional<String> findNameError(String name) {
+        return CONNECTION_PROPERTY.matcher(name).matches()
+                ? Optional.empty()
+                : Optional.of(
+                        "Kafka property '%s' would have no effect; keep only those of the connection, such as security.protocol, ssl.* and sasl.*"
+                                .formatted(name));
+    }
 
     static void validateOptions(OptionList options) {
         options.toMap().forEach((name, value) -> {
             Token token = Objects.requireNonNull(options.findToken(name));
+            if (name.startsWith(StreamTable.PROPERTY_PREFIX)) {
+                findNameError(name.substring(StreamTable.PROPERTY_PREFIX.length()))
+                        .ifPresent(message -> {
+                            throw token.createError(SqlState.INVALID_PARAMETER_VALUE, message);
+                        });
+            }
             if (SECRET_NAME.matcher(name).matches() && !REFERENCE.matcher(value).matches()) {
                 throw token.createError(
                         SqlState.INVALID_PARAMETER_VALUE,

@@ -3,8 +3,10 @@ package io.bullpen.sql;
 import io.bullpen.data.SqlState;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Parses the options of COPY, in parentheses or in PostgreSQL's older form {@code CSV HEADER DELIMITER AS ';'}. */
 final class CopyOptionsParser {
     private final TokenCursor cursor;
+    private final boolean loadsRows;
+    private final Map<String, Token> tokensByOption = new HashMap<>();
     private boolean csv;
     private boolean header;
     private boolean replace;
@@ -20,8 +24,10 @@ final class CopyOptionsParser {
     private @Nullable Character escape;
     private @Nullable String nullText;
 
-    CopyOptionsParser(TokenCursor cursor) {
+    /** {@code loadsRows} is true for COPY FROM, and false for COPY TO. */
+    CopyOptionsParser(TokenCursor cursor, boolean loadsRows) {
         this.cursor = cursor;
+        this.loadsRows = loadsRows;
     }
 
     CopyOptions readOptions() {
@@ -32,6 +38,16 @@ final class CopyOptionsParser {
             while (!cursor.isAtEnd()) {
                 readOption();
             }
+        }
+        if (!csv) {
+            refuseOption("quote", "FORMAT csv");
+            refuseOption("escape", "FORMAT csv");
+            if (Objects.equals(delimiter, '\\')) {
+                refuseOption("delimiter", "FORMAT csv if it is a backslash");
+            }
+        }
+        if (!loadsRows) {
+            refuseOption("replace", "COPY FROM");
         }
         char separator = Objects.requireNonNullElse(delimiter, csv ? ',' : '\t');
         char escapeCharacter = Objects.requireNonNullElse(escape, quote);
@@ -45,8 +61,23 @@ final class CopyOptionsParser {
         return new CopyOptions(csv, header, separator, quote, escapeCharacter, nullValue, replace);
     }
 
+    private void refuseOption(String option, String requirement) {
+        Token token = tokensByOption.get(option);
+        if (token != null) {
+            throw token.createError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "option %s requires %s".formatted(option.toUpperCase(Locale.ROOT), requirement));
+        }
+    }
+
     private void readOption() {
         Token name = cursor.readIdentifier("a COPY option");
+        String option = name.matches("csv") ? "format" : name.value();
+        if (tokensByOption.put(option, name) != null) {
+            throw name.createError(
+                    SqlState.SYNTAX_ERROR,
+                    "option %s is repeated; set it once".formatted(option.toUpperCase(Locale.ROOT)));
+        }
         switch (name.value()) {
             case "format" -> csv = readChoice("csv", "text").equals("csv");
             case "csv" -> csv = true;

@@ -66,13 +66,13 @@ final class DataStatementParser {
         if (cursor.tryConsume("(")) {
             Statement source = readRowSource();
             cursor.expectTokens(")", "to", "stdout");
-            return new Statement.CopyOut(source, new CopyOptionsParser(cursor).readOptions());
+            return new Statement.CopyOut(source, new CopyOptionsParser(cursor, false).readOptions());
         }
         int tableOffset = cursor.peekToken().start();
         String table = readTableName();
         List<String> columns = readColumnNames();
         if (cursor.tryConsume("from", "stdin")) {
-            return new Statement.CopyIn(table, columns, new CopyOptionsParser(cursor).readOptions());
+            return new Statement.CopyIn(table, columns, new CopyOptionsParser(cursor, true).readOptions());
         }
         if (!cursor.tryConsume("to", "stdout")) {
             throw cursor.createSyntaxError("FROM STDIN or TO STDOUT; use \\copy for a file");
@@ -83,7 +83,7 @@ final class DataStatementParser {
         String prefix = "SELECT " + selectList + " FROM ";
         // The offset aligns the table's name with its occurrence in the script.
         SqlText query = new SqlText(prefix + SqlScript.quoteIdentifier(table), tableOffset - prefix.length());
-        return new Statement.CopyOut(new Statement.Select(query), new CopyOptionsParser(cursor).readOptions());
+        return new Statement.CopyOut(new Statement.Select(query), new CopyOptionsParser(cursor, false).readOptions());
     }
 
     Statement readInsert() {

@@ -95,16 +95,17 @@ final class DefinitionParser {
         String password = null;
         Boolean administrator = null;
         do {
-            if (cursor.tryConsume("password")) {
+            if (password == null && cursor.tryConsume("password")) {
                 password = readPassword();
-            } else if (cursor.tryConsume("superuser")) {
+            } else if (administrator == null && cursor.tryConsume("superuser")) {
                 administrator = true;
-            } else if (cursor.tryConsume("nosuperuser")) {
+            } else if (administrator == null && cursor.tryConsume("nosuperuser")) {
                 administrator = false;
             } else {
                 throw cursor.peekToken()
                         .createError(
-                                SqlState.SYNTAX_ERROR, "syntax error; expected PASSWORD, SUPERUSER or NOSUPERUSER");
+                                SqlState.SYNTAX_ERROR,
+                                "syntax error; expected PASSWORD, SUPERUSER or NOSUPERUSER, with at most one password and one role");
             }
         } while (!cursor.isAtEnd());
         return new Statement.AlterUser(name, password, administrator);

@@ -112,11 +112,14 @@ public sealed interface Statement {
         }
     }
 
-    /** Sets a session parameter, or resets it if {@code value} is null. */
-    record SetParameter(String name, @Nullable String value) implements Statement {}
+    /** Sets a session parameter, or resets it if {@code value} is null. A {@code local} value ends with the block. */
+    record SetParameter(String name, @Nullable String value, boolean local) implements Statement {}
 
-    /** Starts a transaction block. */
-    record Begin() implements Statement {}
+    /** Sets the parameters that transaction modes such as {@code READ ONLY} stand for. */
+    record SetTransaction(List<SetParameter> modes) implements Statement {}
+
+    /** Starts a transaction block, with {@code modes} as in {@link SetTransaction}. */
+    record Begin(List<SetParameter> modes) implements Statement {}
 
     /** Commits a transaction block. */
     record Commit() implements Statement {}

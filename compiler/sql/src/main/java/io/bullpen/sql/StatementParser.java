@@ -3,6 +3,7 @@ package io.bullpen.sql;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,13 @@ public final class StatementParser {
     private final TokenCursor cursor;
     private final DefinitionParser definitions;
     private final DataStatementParser data;
+    private final SettingParser settings;
 
     private StatementParser(TokenCursor cursor) {
         this.cursor = cursor;
         this.data = new DataStatementParser(cursor);
         this.definitions = new DefinitionParser(cursor, data);
+        this.settings = new SettingParser(cursor);
     }
 
     /** Parses {@code text}, which may end with a semicolon. */
@@ -50,8 +53,8 @@ public final class StatementParser {
             case "update" -> data.readUpdate();
             case "delete" -> data.readDelete();
             case "truncate" -> data.readTruncate();
-            case "set" -> readSet();
-            case "reset" -> new Statement.SetParameter(readParameterName(), null);
+            case "set" -> settings.readSet();
+            case "reset" -> settings.readReset();
             case "begin" -> readBegin();
             case "start" -> {
                 cursor.expectTokens("transaction");
@@ -84,47 +87,9 @@ public final class StatementParser {
         return new Statement.Show(subject.toString().toLowerCase(Locale.ROOT));
     }
 
-    private Statement readSet() {
-        skipWords("session", "local");
-        String name = readParameterName();
-        skipWords("=", "to");
-        if (cursor.tryConsume("default")) {
-            return new Statement.SetParameter(name, null);
-        }
-        boolean isString = cursor.peekToken().kind() == Token.Kind.STRING
-                && cursor.peekToken(1).kind() == Token.Kind.END;
-        return new Statement.SetParameter(
-                name,
-                isString ? cursor.readToken().value() : data.readFragment().text());
-    }
-
-    private String readParameterName() {
-        if (cursor.tryConsume("time", "zone")) {
-            return "timezone";
-        }
-        StringJoiner name = new StringJoiner(".");
-        do {
-            name.add(cursor.readIdentifier("a parameter name").value().toLowerCase(Locale.ROOT));
-        } while (cursor.tryConsume("."));
-        return name.toString();
-    }
-
     private Statement readBegin() {
         skipWords("work", "transaction");
-        skipWords(
-                "isolation",
-                "level",
-                "serializable",
-                "repeatable",
-                "read",
-                "committed",
-                "uncommitted",
-                "write",
-                "only",
-                "not",
-                "deferrable",
-                ",");
-        return new Statement.Begin();
+        return new Statement.Begin(cursor.isAtEnd() ? List.of() : settings.readTransactionModes(true));
     }
 
     private Statement readTransactionEnd(Statement statement) {

@@ -129,9 +129,12 @@ class StatementParserTest {
     @Test
     void parsesSessionStatements() {
         assertParsed("SHOW TRANSACTION ISOLATION LEVEL", new Statement.Show("transaction isolation level"));
-        assertParsed("SET DateStyle TO ISO, MDY", new Statement.SetParameter("datestyle", "ISO, MDY"));
-        assertParsed("SET TIME ZONE 'UTC'", new Statement.SetParameter("timezone", "UTC"));
-        assertParsed("BEGIN ISOLATION LEVEL READ COMMITTED", new Statement.Begin());
+        assertParsed("SET DateStyle TO ISO, MDY", new Statement.SetParameter("datestyle", "iso, mdy", false));
+        assertParsed("SET TIME ZONE 'UTC'", new Statement.SetParameter("timezone", "UTC", false));
+        assertParsed(
+                "BEGIN ISOLATION LEVEL READ COMMITTED",
+                new Statement.Begin(
+                        List.of(new Statement.SetParameter("transaction_isolation", "read committed", true))));
         assertParsed(
                 "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE q",
                 new Statement.DeclareCursor("c", new Statement.Subscribe("q", null, null), true));
@@ -160,6 +163,11 @@ class StatementParserTest {
             CREATE USER ann PASSWORD ^secret | 42601 | single quotes
             COPY s ^FROM 's.csv' | 42601 | copy for a file
             COPY s FROM STDIN (FORMAT ^binary) | 0A000 | csv or text
+            COPY s FROM STDIN (^QUOTE 'x') | 0A000 | requires FORMAT csv
+            COPY s FROM STDIN (FORMAT csv, ^FORMAT text) | 42601 | repeated
+            COPY s TO STDOUT (^REPLACE) | 0A000 | requires COPY FROM
+            ALTER USER ann NOSUPERUSER ^SUPERUSER | 42601 | one role
+            CREATE TABLE t (ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('properties.group.id' = ^'g') | 22023 | would have no effect
             """)
     void reportsErrorWithCodePositionAndCorrection(String markedSql, String code, String correction) {
         TestQueries.assertError(markedSql.replace("STREAM", STREAM), code, correction, TestQueries::parseScript);

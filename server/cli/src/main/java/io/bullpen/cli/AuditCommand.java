@@ -1,6 +1,8 @@
 package io.bullpen.cli;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;

@@ -5,17 +5,21 @@ import io.bullpen.cli.bench.BenchCommand;
 import io.bullpen.cli.bench.DemoCommand;
 import io.bullpen.cli.bench.GraphBenchCommand;
 import io.bullpen.cli.client.SqlCommand;
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.Durations;
 import io.bullpen.cli.generate.GenerateCommand;
 import io.bullpen.cli.node.BrokerCommand;
 import io.bullpen.cli.node.CoordinatorCommand;
 import io.bullpen.cli.node.WorkerCommand;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.log.LogException;
-import io.bullpen.sql.lexer.Intervals;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -53,7 +57,10 @@ public final class BullpenCommand {
     private BullpenCommand() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine()
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
+                .execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
@@ -65,7 +72,7 @@ public final class BullpenCommand {
         return new CommandLine(new BullpenCommand())
                 .addMixin("defaults", defaults)
                 .setDefaultValueProvider(defaults)
-                .registerConverter(Duration.class, BullpenCommand::parseDuration)
+                .registerConverter(Duration.class, Durations::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((failure, commandLine, _) -> {
                     Optional<String> message = findUserMessage(failure);
@@ -80,6 +87,7 @@ public final class BullpenCommand {
             case CompletionException _, ExecutionException _ ->
                 Optional.ofNullable(failure.getCause()).flatMap(BullpenCommand::findUserMessage);
             case NoSuchFileException missing -> Optional.of(missing.getFile() + " does not exist");
+            case CharacterCodingException _ -> Optional.of("an input file is not UTF-8 text; save it in UTF-8");
             case FileSystemException _ -> Optional.of("cannot access " + failure.getMessage());
             case UncheckedIOException wrapper
             when wrapper.getCause() instanceof FileSystemException cause -> findUserMessage(cause);
@@ -88,23 +96,10 @@ public final class BullpenCommand {
                     QueryException _,
                     LogException _,
                     SQLException _,
+                    IOException _,
                     UncheckedIOException _,
                     IllegalArgumentException _ -> Optional.ofNullable(failure.getMessage());
             default -> Optional.empty();
         };
-    }
-
-    /** Returns the directory of the bundled workloads. The launcher sets {@code bullpen.home}. */
-    public static Path getWorkloadDirectory() {
-        return Path.of(System.getProperty("bullpen.home", ""), "workloads");
-    }
-
-    /** Parses an amount with a unit, seconds without one, or a default that the help prints, such as PT0.2S. */
-    public static Duration parseDuration(String text) {
-        Long nanos = Intervals.tryParseDuration(text.matches("[0-9.]+") ? text + "s" : text.replaceFirst("^PT", ""));
-        if (nanos == null) {
-            throw new IllegalArgumentException("'%s' is not a duration such as 500ms, 60s or 10m".formatted(text));
-        }
-        return Duration.ofNanos(nanos);
     }
 }

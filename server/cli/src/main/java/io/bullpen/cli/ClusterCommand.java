@@ -3,6 +3,8 @@ package io.bullpen.cli;
 import io.bullpen.cli.local.ClusterTopology;
 import io.bullpen.cli.local.LocalCluster;
 import io.bullpen.cli.local.LocalStatus;
+import io.bullpen.cli.option.DataDirectoryOption;
+import io.bullpen.cli.option.TopologyOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;

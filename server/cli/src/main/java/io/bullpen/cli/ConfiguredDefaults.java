@@ -1,5 +1,6 @@
 package io.bullpen.cli;
 
+import io.bullpen.cli.common.PropertiesFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.bullpen.cli;
 
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.ExpectedRows;
 import io.bullpen.reference.store.LogRecordStore;

@@ -1,5 +1,6 @@
 package io.bullpen.cli;
 
+import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;

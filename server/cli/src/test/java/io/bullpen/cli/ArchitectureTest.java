@@ -3,6 +3,7 @@ package io.bullpen.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -22,6 +23,14 @@ class ArchitectureTest {
     @Test
     void keepsModulesFreeOfCycles() {
         slices().matching("io.bullpen.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void keepsCommandPackagesFreeOfCycles() {
+        slices().matching("io.bullpen.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(JavaClass.Predicates.resideInAPackage("io.bullpen.cli..")));
     }
 
     @Test

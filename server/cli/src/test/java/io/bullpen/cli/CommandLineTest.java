@@ -7,7 +7,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,9 +44,50 @@ class CommandLineTest {
             generate --duration soon | such as 500ms
             generate --burst 1s:2s | AFTER:DURATION:RATE
             verify | there is no cluster
+            sql -c COMMIT --url postgresql://127.0.0.1:21999/bullpen?ssl_mode=verify-full | parameter "ssl_mode"
             """)
     void explainsInvalidUse(String words, String correction) {
         CommandResult.runOnCluster(directory, words).assertFailure(correction);
+    }
+
+    @Test
+    void refusesScriptThatIsNotUtf8() throws IOException {
+        Path script = Files.writeString(
+                directory.resolve("sectors.sql"), "SELECT 'Énergie'", Charset.forName("windows-1252"));
+        CommandResult.runOnCluster(directory, "sql -f", script.toString()).assertFailure("sectors.sql is not UTF-8");
+        CommandResult.runOnCluster(directory, "sql -c", "SELECT '\uFFFDnergie'").assertFailure("is not UTF-8");
+    }
+
+    @Test
+    void preservesArgumentsInAsciiLocale() throws IOException {
+        String script = """
+    source "$BULLPEN_HOME/scripts/toolchain.sh"
+    run_bullpen "$1" "$1" $'\\xc3\\x89nergie'
+    """;
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+        manifest.getMainAttributes()
+                .putValue(
+                        "Class-Path",
+                        Arrays.stream(System.getProperty("java.class.path").split(":"))
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(Collectors.joining(" ")));
+        new JarOutputStream(Files.newOutputStream(directory.resolve("classpath.jar")), manifest).close();
+        Files.createFile(directory.resolve("common.options"));
+        ProcessBuilder launcher =
+                new ProcessBuilder("bash", "-c", script, "bash", directory.toString()).redirectErrorStream(true);
+        launcher.environment()
+                .putAll(Map.of("LC_ALL", "C", "BULLPEN_HOME", "../..", "JAVA_HOME", System.getProperty("java.home")));
+        assertThat(launcher.start().getInputStream())
+                .asString(StandardCharsets.UTF_8)
+                .contains("'Énergie'");
+    }
+
+    @Test
+    void refusesMisspelledKafkaProperty() throws IOException {
+        Path file = Files.writeString(directory.resolve("kafka.properties"), "security.protocl=SSL");
+        CommandResult.runOnCluster(directory, "verify --kafka 127.0.0.1:21999 --kafka-config", file.toString())
+                .assertFailure("'security.protocl' would have no effect");
     }
 
     @Test

@@ -31,6 +31,12 @@ class ConfiguredDefaultsTest {
     }
 
     @Test
+    void readsFirstKeyAfterByteOrderMark() throws IOException {
+        Path file = Files.writeString(directory.resolve("bullpen.properties"), "\uFEFFprefix=staging\r\n");
+        assertThat(parseOptions(Map.of(), "worker", "--config=" + file)).contains("--prefix=staging");
+    }
+
+    @Test
     void namesUnknownSetting() throws IOException {
         Path file = Files.writeString(directory.resolve("bullpen.properties"), "credential=misspelled");
 

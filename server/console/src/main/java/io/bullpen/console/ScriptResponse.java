@@ -5,6 +5,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.Cancellation;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
@@ -21,30 +22,51 @@ import org.slf4j.LoggerFactory;
  * Writes the outcome of one script. A line is a {@link TextTable} with the next rows, or has one of the fields
  * {@code notice}, {@code tag} (which ends a statement) and {@code error} (which ends the script).
  */
-final class ScriptResponse {
+final class ScriptResponse implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScriptResponse.class);
     private static final Json JSON = new Json();
 
     private final OutputStream output;
+    private final SqlSession session;
+    private final Cancellation cancellation = new Cancellation();
     private volatile boolean connected = true;
 
-    ScriptResponse(OutputStream output) {
+    ScriptResponse(SqlService service, String user, OutputStream output) {
         this.output = output;
+        session = service.openSession(user, notice -> writeMessage(Map.of("notice", notice)));
     }
 
     boolean isConnected() {
         return connected;
     }
 
-    void runScript(SqlService service, String user, String sql) {
-        try (SqlSession session = service.openSession(user, notice -> writeMessage(Map.of("notice", notice)))) {
+    void cancelScript() {
+        cancellation.close(new QueryException(SqlState.QUERY_CANCELED, "the statement was canceled"));
+    }
+
+    void cancelIfUnauthorized() {
+        try {
+            session.checkAuthorization();
+        } catch (QueryException failure) {
+            cancellation.close(failure);
+        }
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    void runScript(String sql) {
+        try {
             for (Command command : session.parseCommands(sql)) {
-                writeMessage(Map.of("tag", runStatement(command.prepareExecution())));
+                cancellation.runCancellable(
+                        session.getStatementTimeout(),
+                        () -> writeMessage(Map.of("tag", runStatement(command.prepareExecution()))));
             }
         } catch (QueryException failure) {
             writeError(String.valueOf(failure.getMessage()), failure.getPosition());
-        } catch (InterruptedException _) {
-            writeError("the statement was canceled", 0);
+
         } catch (RuntimeException | StackOverflowError failure) {
             LOGGER.error("A statement from the console failed", failure);
             writeError("internal error; see the coordinator's log", 0);

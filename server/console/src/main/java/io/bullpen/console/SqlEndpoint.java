@@ -5,7 +5,6 @@ import io.bullpen.session.SqlService;
 import io.javalin.http.Context;
 import io.javalin.http.TooManyRequestsResponse;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
@@ -24,24 +23,30 @@ final class SqlEndpoint {
     }
 
     void executeScript(Context context) throws IOException, InterruptedException {
-        String sql = context.body();
-        String user = RequestGuard.getUser(context);
-        OutputStream output = context.res().getOutputStream();
+        // The session is opened first, because the client can delay the body until its password has changed.
+        try (ScriptResponse response = new ScriptResponse(
+                service, RequestGuard.getUser(context), context.res().getOutputStream())) {
+            streamResponse(context, context.body(), response);
+        }
+    }
+
+    private void streamResponse(Context context, String sql, ScriptResponse response) throws InterruptedException {
         if (!permits.tryAcquire()) {
             throw new TooManyRequestsResponse(
                     "%d scripts are running; stop one, or use a PostgreSQL client".formatted(MAX_SCRIPT_COUNT));
         }
         context.contentType("application/x-ndjson");
-        ScriptResponse response = new ScriptResponse(output);
-        Thread script = Thread.startVirtualThread(() -> response.runScript(service, user, sql));
+
+        Thread script = Thread.startVirtualThread(() -> response.runScript(sql));
         try {
             // Only a write detects that the client of an idle subscription has disconnected.
             while (response.isConnected() && !script.join(KEEPALIVE_INTERVAL)) {
+                response.cancelIfUnauthorized();
                 response.writeLine(ByteSlice.EMPTY);
             }
         } finally {
             permits.release();
-            script.interrupt();
+            response.cancelScript();
             script.join();
         }
     }

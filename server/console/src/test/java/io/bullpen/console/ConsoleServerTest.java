@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
@@ -161,6 +163,18 @@ class ConsoleServerTest {
         assertThat(service.closed).succeedsWithin(Duration.ofMinutes(1));
     }
 
+    @Test
+    void endsBlockedScriptOfDroppedUser() throws Exception {
+        BlockingService service = new BlockingService();
+        startServer(service, null);
+        var response = client.send(createScriptRequest("SUBSCRIBE idle").build(), HttpResponse.BodyHandlers.ofLines());
+
+        service.userDropped = true;
+
+        assertThat(response.body().toList()).anyMatch(line -> line.contains("user was dropped"));
+        assertThat(service.closed).succeedsWithin(Duration.ofMinutes(1));
+    }
+
     /** Returns the status line. The JDK's client cannot set the Host header. */
     private static String requestHealth(Socket socket, String hostHeader) throws IOException {
         String request = "GET /health HTTP/1.1\r\nHost: " + hostHeader + "\r\n\r\n";
@@ -201,6 +215,7 @@ class ConsoleServerTest {
     /** A session whose only statement waits forever for its first row. */
     private static final class BlockingService implements SqlService, SqlSession {
         final CompletableFuture<Void> closed = new CompletableFuture<>();
+        volatile boolean userDropped;
 
         @Override
         public SqlSession openSession(String user, Consumer<String> notices) {
@@ -218,6 +233,21 @@ class ConsoleServerTest {
                 new CountDownLatch(1).await();
                 return List.of();
             })));
+        }
+
+        @Override
+        public void applyStartupParameters(Map<String, String> parameters) {}
+
+        @Override
+        public void checkAuthorization() {
+            if (userDropped) {
+                throw new QueryException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user was dropped");
+            }
+        }
+
+        @Override
+        public Duration getStatementTimeout() {
+            return Duration.ZERO;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.bullpen.pgwire;
 
+import io.bullpen.session.Cancellation;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The life cycle of one connection, on its own virtual thread. */
 final class ClientConnection implements Runnable {
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 60;
+    private static final long AUTHORIZATION_INTERVAL_MILLIS = 500;
 
     private final MessageChannel channel;
     private final Handshake handshake;
@@ -85,27 +86,48 @@ final class ClientConnection implements Runnable {
             LeaderProxy.forwardConnection(channel.getSocket(), request, leaderAddress.get(), getCredentials());
             forwarded = true;
         } else if (request instanceof StartupRequest.Connect connect) {
+            serveSession(connect, handshakeTimeout);
+        }
+    }
+
+    private void serveSession(StartupRequest.Connect request, Future<?> handshakeTimeout) throws InterruptedException {
+        // The session is opened first, so that a password change during the authentication ends it too.
+        SqlSession session = service.openSession(request.getUser(), notice -> {
+            channel.write(BackendMessage.ofNotice(notice));
+            channel.flush();
+        });
+        try (QueryProtocol protocol = new QueryProtocol(channel, session)) {
             if (authenticator != null) {
-                handshake.authenticateUser(connect.getUser(), authenticator);
+                handshake.authenticateUser(request.getUser(), authenticator);
                 decoder.allowLargeMessages();
             }
             handshakeTimeout.cancel(false);
             channel.write(BackendMessage.AUTHENTICATION_OK);
-            serveSession(connect.getUser());
+            session.applyStartupParameters(request.getSettings());
+            serveStatements(session, protocol);
         }
     }
 
-    private void serveSession(String user) throws InterruptedException {
-        SqlSession session = service.openSession(user, notice -> {
-            channel.write(BackendMessage.ofNotice(notice));
-            channel.flush();
-        });
+    private void serveStatements(SqlSession session, QueryProtocol protocol) throws InterruptedException {
+        Future<?> authorizationCheck = channel.getSocket()
+                .eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> endIfUnauthorized(session), 0, AUTHORIZATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         long cancelKey = cancelRegistry.register(channel.getCancellation());
-        try (QueryProtocol protocol = new QueryProtocol(channel, session)) {
+        try {
             channel.write(BackendMessage.ofBackendKeyData(cancelKey));
             protocol.serveMessages();
         } finally {
             cancelRegistry.unregister(cancelKey);
+            authorizationCheck.cancel(false);
+        }
+    }
+
+    private void endIfUnauthorized(SqlSession session) {
+        try {
+            session.checkAuthorization();
+        } catch (QueryException failure) {
+            channel.failSession(failure);
         }
     }
 }

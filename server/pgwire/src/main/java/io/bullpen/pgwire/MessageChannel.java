@@ -1,6 +1,7 @@
 package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
+import io.bullpen.session.Cancellation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -56,6 +57,12 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
         return message;
     }
 
+    /** Makes the connection's thread throw {@code failure}, whether it executes a statement or waits for one. */
+    void failSession(RuntimeException failure) {
+        failInput(failure);
+        cancellation.close(failure);
+    }
+
     /** Buffers {@code message} without blocking. */
     void write(BackendMessage message) {
         int start = output.writerIndex();
@@ -106,8 +113,7 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        failInput(new ConnectionClosedException());
-        cancellation.close();
+        failSession(new ConnectionClosedException());
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.bullpen.pgwire;
 import io.bullpen.data.QueryException;
 import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -31,10 +32,10 @@ final class Portal implements AutoCloseable {
         return format;
     }
 
-    void execute(MessageChannel channel, int rowLimit, Consumer<Result.Deallocation> deallocator) {
+    void execute(MessageChannel channel, int rowLimit, Duration timeout, Consumer<Result.Deallocation> deallocator) {
         try {
             channel.getCancellation()
-                    .runCancellable(() -> channel.write(transferResult(channel, rowLimit, deallocator)));
+                    .runCancellable(timeout, () -> channel.write(transferResult(channel, rowLimit, deallocator)));
         } catch (QueryException e) {
             close();
             throw errorMapper.apply(e);

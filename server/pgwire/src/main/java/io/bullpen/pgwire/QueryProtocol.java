@@ -9,6 +9,7 @@ import io.bullpen.session.SqlSession;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,10 @@ final class QueryProtocol implements AutoCloseable {
     private static final int MAX_NAMED_OBJECTS = 10_000;
     private static final String STATEMENT = "prepared statement";
     private static final String PORTAL = "portal";
+
+    /** Closing after a loss of leadership makes a connection pool reconnect, which reaches the new leader. */
+    private static final Set<SqlState> FATAL_STATES = Set.of(
+            SqlState.PROTOCOL_VIOLATION, SqlState.CANNOT_CONNECT_NOW, SqlState.INVALID_AUTHORIZATION_SPECIFICATION);
 
     private final MessageChannel channel;
     private final SqlSession session;
@@ -57,12 +62,12 @@ final class QueryProtocol implements AutoCloseable {
 
     private void handleMessage(FrontendMessage message) {
         try {
+            session.checkAuthorization();
             dispatchMessage(message);
         } catch (ConnectionClosedException e) {
             throw e;
         } catch (QueryException e) {
-            // Closing after a loss of leadership makes a connection pool reconnect, which reaches the new leader.
-            if (e.getState() == SqlState.PROTOCOL_VIOLATION || e.getState() == SqlState.CANNOT_CONNECT_NOW) {
+            if (FATAL_STATES.contains(e.getState())) {
                 throw e;
             }
             reportError(e);
@@ -80,7 +85,7 @@ final class QueryProtocol implements AutoCloseable {
             case 'D' -> describeObject(message);
             case 'E' ->
                 findObject(portals, PORTAL, message.readString())
-                        .execute(channel, message.readInt(), this::releaseStatements);
+                        .execute(channel, message.readInt(), session.getStatementTimeout(), this::releaseStatements);
             case 'C' -> closeObject(message);
             case 'H' -> channel.flush();
             case 'S', 'd', 'c', 'f' -> {
@@ -104,7 +109,7 @@ final class QueryProtocol implements AutoCloseable {
                 channel.write(BackendMessage.ofRowDescription(format));
             }
             try (Portal portal = new Portal(execution.action(), format, UnaryOperator.identity())) {
-                portal.execute(channel, Portal.NO_ROW_LIMIT, this::releaseStatements);
+                portal.execute(channel, Portal.NO_ROW_LIMIT, session.getStatementTimeout(), this::releaseStatements);
             }
         }
     }

@@ -3,6 +3,7 @@ package io.bullpen.pgwire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -30,6 +31,13 @@ sealed interface StartupRequest {
     /** A request for a session. The mark is an additional parameter. */
     record Connect(Map<String, String> parameters) implements StartupRequest {
         private static final String FORWARDED_PARAMETER = "bullpen.forwarded";
+
+        /** Returns the parameters that are settings of the session. */
+        Map<String, String> getSettings() {
+            Map<String, String> settings = new TreeMap<>(parameters);
+            settings.keySet().removeAll(Set.of("user", "database", FORWARDED_PARAMETER));
+            return settings;
+        }
 
         String getUser() {
             return parameters.getOrDefault("user", "");

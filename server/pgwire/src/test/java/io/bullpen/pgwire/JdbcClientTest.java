@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -90,8 +91,54 @@ class JdbcClientTest {
 
             connection.setAutoCommit(false);
             statement.execute(CREATE_TABLE);
+            assertThatThrownBy(connection::rollback).hasMessageContaining("ROLLBACK cannot undo");
+            statement.execute("SELECT * FROM symbols");
             connection.rollback();
-            assertThat(connection.getWarnings().getMessage()).contains("ROLLBACK undoes nothing");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "readOnly=true",
+                "readOnly=true&readOnlyMode=always",
+                "options=-c%20default_transaction_read_only=on"
+            })
+    void refusesChangesOnReadOnlyConnection(String parameters) throws Exception {
+        try (Connection connection = leader.connect(parameters)) {
+            connection.setAutoCommit(false);
+            assertNextRow(connection.createStatement().executeQuery("SELECT 1"), List.of(1));
+            assertThatThrownBy(() -> connection.createStatement().execute(CREATE_TABLE))
+                    .hasMessageContaining("read-only");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-c%20TimeZone=Asia/Tokyo", "--work-mem=1GB", "-e"})
+    void refusesUnsupportedStartupOption(String option) {
+        assertThatThrownBy(() -> leader.connect("options=" + option)).hasMessageContaining("is not supported");
+    }
+
+    @Test
+    void reportsUtcAndUtf8ToClientWithAnotherLocale() throws Exception {
+        ProcessBuilder psql = new ProcessBuilder(
+                        "psql",
+                        "-XAtw",
+                        "-c",
+                        "SHOW TIME ZONE",
+                        "postgresql://ann@localhost:%d/bullpen".formatted(leader.getPort()))
+                .redirectErrorStream(true);
+        psql.environment().putAll(Map.of("PGTZ", "Asia/Tokyo", "PGCLIENTENCODING", "WIN1252"));
+        assertThat(psql.start().inputReader().readAllAsString())
+                .contains("TimeZone is UTC", "client_encoding is UTF8")
+                .endsWith("\nUTC\n");
+    }
+
+    @Test
+    void cancelsStatementAfterTimeout() throws Exception {
+        try (Connection connection = leader.connect("options=-c%20statement_timeout=50")) {
+            assertThatThrownBy(() -> connection.createStatement().execute(TestCoordinator.SELECT_BLOCKED))
+                    .hasMessageContaining("statement timeout of 50 ms");
         }
     }
 

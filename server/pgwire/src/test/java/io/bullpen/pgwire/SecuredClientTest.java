@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SecuredClientTest {
@@ -111,6 +116,58 @@ class SecuredClientTest {
 
             execute(administrator, "DROP USER ann");
             assertRefused("28000", () -> execute(analyst, "SHOW TABLES"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP USER ann",
+                "DROP USER ann; CREATE USER ann PASSWORD 'sésame'",
+                "ALTER USER ann PASSWORD 'other'"
+            })
+    void endsWaitingStatementsOfRevokedUser(String revocation) throws Exception {
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+                TestCoordinator standby = new TestCoordinator(credentials)) {
+            standby.followLeader(leader);
+            List<Future<Boolean>> validities = Stream.of(leader, standby)
+                    .map(coordinator -> executor.submit(() -> {
+                        try (Connection connection = connect(coordinator, "ann", "sésame")) {
+                            assertRefused("28000", () -> execute(connection, TestCoordinator.SELECT_BLOCKED));
+                            return connection.isValid(0);
+                        }
+                    }))
+                    .toList();
+            leader.blockedCursors.acquire(2);
+            execute(administrator, revocation);
+            for (Future<Boolean> validity : validities) {
+                assertThat(validity.get()).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void closesSuspendedPortalOfDroppedUser() throws Exception {
+        try (Connection analyst = connect(leader, "ann", "sésame")) {
+            analyst.setAutoCommit(false);
+            var statement = analyst.createStatement();
+            statement.setFetchSize(1);
+            assertThat(statement.executeQuery(TestCoordinator.SELECT_UNBOUNDED).next())
+                    .isTrue();
+            execute(administrator, "DROP USER ann");
+            leader.closedCursors.acquire();
+            assertThat(analyst.isValid(0)).isFalse();
+        }
+    }
+
+    @Test
+    void refusesCopyDataAfterLossOfRole() throws SQLException {
+        execute(administrator, "CREATE TABLE limits (id INT PRIMARY KEY); ALTER USER ann SUPERUSER");
+        try (Connection analyst = connect(leader, "ann", "sésame")) {
+            var copy = analyst.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY limits FROM STDIN");
+            execute(administrator, "ALTER USER ann NOSUPERUSER");
+            copy.writeToCopy(new byte[] {'1'}, 0, 1);
+            assertRefused("42501", copy::endCopy);
         }
     }
 

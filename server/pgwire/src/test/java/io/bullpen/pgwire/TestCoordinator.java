@@ -30,6 +30,7 @@ import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,21 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
             @Override
             public void close() {
                 session.close();
+            }
+
+            @Override
+            public void applyStartupParameters(Map<String, String> parameters) {
+                session.applyStartupParameters(parameters);
+            }
+
+            @Override
+            public void checkAuthorization() {
+                session.checkAuthorization();
+            }
+
+            @Override
+            public Duration getStatementTimeout() {
+                return session.getStatementTimeout();
             }
 
             @Override

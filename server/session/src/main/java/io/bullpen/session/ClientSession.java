@@ -7,6 +7,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +22,7 @@ final class ClientSession implements SqlSession {
     private final WriteCommands writes;
     private final Consumer<String> notices;
     private final SessionCursors cursors = new SessionCursors();
-    private boolean inTransactionBlock;
+
     private long changeCountAtBegin;
 
     ClientSession(
@@ -40,6 +41,27 @@ final class ClientSession implements SqlSession {
     }
 
     @Override
+    public void applyStartupParameters(Map<String, String> parameters) {
+        parameters.forEach((name, value) -> {
+            if (name.equals("options")) {
+                settings.setStartupOptions(value);
+            } else {
+                settings.setStartupValue(name, value, notices);
+            }
+        });
+    }
+
+    @Override
+    public void checkAuthorization() {
+        writes.getUser().checkAuthorization(control.getCatalog());
+    }
+
+    @Override
+    public Duration getStatementTimeout() {
+        return settings.getStatementTimeout();
+    }
+
+    @Override
     public List<Command> parseCommands(String sql) {
         List<Statement> statements = SqlScript.splitStatements(sql).stream()
                 .map(StatementParser::parseStatement)
@@ -52,7 +74,7 @@ final class ClientSession implements SqlSession {
 
     @Override
     public boolean isInTransactionBlock() {
-        return inTransactionBlock;
+        return settings.isInTransactionBlock();
     }
 
     @Override
@@ -74,7 +96,53 @@ final class ClientSession implements SqlSession {
         if (!control.isLeader()) {
             throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "this coordinator no longer leads; connect again");
         }
-        writes.getUser().checkExists(control.getCatalog());
+        checkAuthorization();
+        Execution execution = dispatchStatement(statement, batcher);
+        return new Execution(execution.columns(), () -> executeIfPermitted(statement, execution.action()));
+    }
+
+    /** A client can delay a prepared execution and each batch of its rows, so each one is checked when it happens. */
+    private Result executeIfPermitted(Statement statement, Execution.Action action) throws InterruptedException {
+        checkAuthorization();
+        if (settings.isReadOnly() && !isReadOnly(statement)) {
+            throw new QueryException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "a read-only transaction cannot make changes; use BEGIN READ WRITE");
+        }
+        Result result = action.execute();
+        if (result instanceof Result.Rows rows) {
+            return new Result.Rows(rows.cursor().mapBatches(batch -> {
+                checkAuthorization();
+                return batch;
+            }));
+        }
+        return result;
+    }
+
+    private static boolean isReadOnly(Statement statement) {
+        return switch (statement) {
+            case Statement.Select _,
+                    Statement.Subscribe _,
+                    Statement.CopyOut _,
+                    Statement.Show _,
+                    Statement.Describe _,
+                    Statement.Explain _,
+                    Statement.ExplainQuery _,
+                    Statement.Analyze _,
+                    Statement.DeclareCursor _,
+                    Statement.Fetch _,
+                    Statement.CloseCursor _,
+                    Statement.Deallocate _,
+                    Statement.SetParameter _,
+                    Statement.SetTransaction _,
+                    Statement.Begin _,
+                    Statement.Commit _,
+                    Statement.Rollback _ -> true;
+            default -> false;
+        };
+    }
+
+    private Execution dispatchStatement(Statement statement, CreationBatcher batcher) {
         return switch (statement) {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
@@ -95,8 +163,9 @@ final class ClientSession implements SqlSession {
             case Statement.CopyOut copy ->
                 CopyOutput.prepareCopy(prepareExecution(copy.source(), batcher), copy.options());
             case Statement.SetParameter set ->
-                prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set.name(), set.value()));
-            case Statement.Begin _ -> prepareLocal("BEGIN", this::beginBlock);
+                prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set));
+            case Statement.SetTransaction set -> prepareLocal("SET", () -> settings.setValues(set.modes()));
+            case Statement.Begin begin -> prepareLocal("BEGIN", () -> beginBlock(begin));
             case Statement.Commit _ -> prepareLocal("COMMIT", this::endBlock);
             case Statement.Rollback _ -> prepareLocal("ROLLBACK", this::rollBackBlock);
             case Statement.Deallocate deallocate ->
@@ -121,23 +190,28 @@ final class ClientSession implements SqlSession {
         };
     }
 
-    private void beginBlock() {
-        if (!inTransactionBlock) {
+    private void beginBlock(Statement.Begin begin) {
+        settings.checkValues(begin.modes());
+        if (!isInTransactionBlock()) {
             changeCountAtBegin = writes.getChangeCount();
         }
-        inTransactionBlock = true;
+        settings.beginBlock();
+        begin.modes().forEach(settings::setValue);
     }
 
     private void rollBackBlock() {
-        if (inTransactionBlock && writes.getChangeCount() > changeCountAtBegin) {
-            notices.accept("ROLLBACK undoes nothing: each statement took effect when it ran");
-        }
+        boolean changed = isInTransactionBlock() && writes.getChangeCount() > changeCountAtBegin;
         endBlock();
+        if (changed) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "ROLLBACK cannot undo the changes since BEGIN: each statement took effect when it ran; reverse them with other statements");
+        }
     }
 
     private void endBlock() {
         cursors.endTransaction();
-        inTransactionBlock = false;
+        settings.endBlock();
     }
 
     private static Execution prepareLocal(String tag, Runnable effect) {

@@ -100,6 +100,7 @@ final class SelectCommands {
         }
         return budget.openCursor(
                 QueryPreview.MAX_MEBIBYTES,
-                () -> new OrderedRows(query, new QueryPreview(log, catalog, query.plan(), notices)));
+                () -> new OrderedRows(
+                        query, new QueryPreview(log, catalog, query.plan(), QueryPreview.MAX_RECORD_COUNT, notices)));
     }
 }

@@ -4,71 +4,142 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
+import io.bullpen.sql.Statement;
+import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The PostgreSQL settings and functions that drivers use when they connect. None of them changes a result. */
+/** The values of a session's {@link Setting}s, and the functions that drivers call when they connect. */
 final class SessionSettings {
-    private static final String COMPATIBLE_VERSION = "15.0";
-    private static final Map<String, String> FIXED_VALUES = Map.of(
-            "server_version", COMPATIBLE_VERSION,
-            "server_version_num", "150000",
-            "server_encoding", "UTF8",
-            "client_encoding", "UTF8",
-            "DateStyle", "ISO, MDY",
-            "IntervalStyle", "postgres",
-            "TimeZone", "UTC",
-            "integer_datetimes", "on",
-            "standard_conforming_strings", "on",
-            "transaction_isolation", "read committed");
-    private static final Pattern COMPATIBLE_ENCODING = Pattern.compile("(?i)utf-?8|unicode|sql_ascii");
+    private static final List<Setting> REPORTED_SETTINGS = List.of(
+            Setting.APPLICATION_NAME,
+            Setting.CLIENT_ENCODING,
+            Setting.DATE_STYLE,
+            Setting.INTEGER_DATETIMES,
+            Setting.INTERVAL_STYLE,
+            Setting.SERVER_ENCODING,
+            Setting.SERVER_VERSION,
+            Setting.SERVER_VERSION_NUM,
+            Setting.STANDARD_CONFORMING_STRINGS,
+            Setting.TIME_ZONE);
+
+    /** Drivers propose these from the client's locale without being asked, and adopt the values that are reported. */
+    private static final List<Setting> NEGOTIATED_SETTINGS = List.of(Setting.CLIENT_ENCODING, Setting.TIME_ZONE);
+
+    private static final Pattern STARTUP_OPTION =
+            Pattern.compile("\\s*(?:-c\\s*|--)(?<name>[\\w.-]+)=(?<value>(?:\\\\.|\\S)*+)");
     private static final Pattern FUNCTION_QUERY =
             Pattern.compile("(?i)select\\s+(?:pg_catalog\\.)?(\\w+)\\s*(?:\\(\\s*\\))?");
-    private static final int MAX_SETTINGS = 1_000;
 
     private final String user;
-    private final SortedMap<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<Setting, String> startupValues = new EnumMap<>(Setting.class);
+    private final Map<Setting, String> sessionValues = new EnumMap<>(Setting.class);
+    private final Map<Setting, String> localValues = new EnumMap<>(Setting.class);
+    private boolean inTransactionBlock;
 
     SessionSettings(String user) {
         this.user = user;
-        values.putAll(FIXED_VALUES);
     }
 
     Map<String, String> getReportedSettings() {
-        return FIXED_VALUES;
+        return REPORTED_SETTINGS.stream().collect(Collectors.toMap(Setting::getSqlName, this::getValue));
     }
 
-    /** Stores {@code value} for {@code SHOW}, or resets the setting if it is null. A fixed setting keeps its value. */
-    void setValue(String name, @Nullable String value) {
-        if (value == null) {
-            values.keySet().removeIf(key -> name.equals("all") || key.equalsIgnoreCase(name));
-        } else if (name.equalsIgnoreCase("client_encoding")
-                && !COMPATIBLE_ENCODING.matcher(value).matches()) {
-            throw new QueryException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "client_encoding \"%s\" is not supported; use UTF8".formatted(value));
-        } else if (values.size() >= MAX_SETTINGS) {
-            throw new QueryException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the session has %d settings; run RESET ALL".formatted(MAX_SETTINGS));
+    boolean isReadOnly() {
+        return Setting.isTrue(getValue(Setting.TRANSACTION_READ_ONLY));
+    }
+
+    boolean areNoticesEnabled() {
+        return !getValue(Setting.CLIENT_MIN_MESSAGES).matches("(?i)warning|error");
+    }
+
+    Duration getStatementTimeout() {
+        return Setting.parseTimeout(getValue(Setting.STATEMENT_TIMEOUT)).orElseThrow();
+    }
+
+    boolean isInTransactionBlock() {
+        return inTransactionBlock;
+    }
+
+    void beginBlock() {
+        inTransactionBlock = true;
+    }
+
+    void endBlock() {
+        inTransactionBlock = false;
+        localValues.clear();
+    }
+
+    void setStartupValue(String name, String value, Consumer<String> notices) {
+        Setting setting = Setting.requireSetting(name);
+        if (NEGOTIATED_SETTINGS.contains(setting) && !setting.acceptsValue(value)) {
+            notices.accept("the session's %s is %s, and not the client's \"%s\""
+                    .formatted(setting.getSqlName(), getValue(setting), value));
         } else {
-            values.put(name, value);
+            startupValues.put(setting, setting.normalizeValue(value));
         }
-        values.putAll(FIXED_VALUES);
+    }
+
+    /** Applies the start-up parameter {@code options}, in which a backslash escapes a space. */
+    void setStartupOptions(String options) {
+        Matcher option = STARTUP_OPTION.matcher(options);
+        for (int start = 0; !options.substring(start).isBlank(); start = option.end()) {
+            if (!option.region(start, options.length()).lookingAt()) {
+                throw new QueryException(
+                        SqlState.SYNTAX_ERROR,
+                        "connection option \"%s\" is not supported; use -c name=value"
+                                .formatted(options.substring(start).strip()));
+            }
+            Setting setting = Setting.requireSetting(option.group("name").replace('-', '_'));
+            startupValues.put(
+                    setting, setting.normalizeValue(option.group("value").replaceAll("\\\\(.)", "$1")));
+        }
+    }
+
+    /** Applies all {@code assignments}, or none if a value is not supported. */
+    void setValues(List<Statement.SetParameter> assignments) {
+        checkValues(assignments);
+        assignments.forEach(this::setValue);
+    }
+
+    void checkValues(List<Statement.SetParameter> assignments) {
+        assignments.forEach(this::resolveValue);
+    }
+
+    void setValue(Statement.SetParameter assignment) {
+        if (assignment.value() == null && assignment.name().equals("all")) {
+            sessionValues.clear();
+            localValues.keySet().removeIf(setting -> setting != Setting.TRANSACTION_READ_ONLY);
+            return;
+        }
+        Setting setting = Setting.requireSetting(assignment.name());
+        String value = resolveValue(assignment);
+        if (!assignment.local() && setting != Setting.TRANSACTION_READ_ONLY) {
+            localValues.remove(setting);
+            sessionValues.put(setting, value);
+        } else if (inTransactionBlock) {
+            localValues.put(setting, value);
+        } else if (!value.equals(getValue(setting))) {
+            throw new QueryException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                    "this change of %s applies to a transaction block; run BEGIN first"
+                            .formatted(setting.getSqlName()));
+        }
     }
 
     Optional<ResultTable> findView(String subject) {
         if (subject.equals("all")) {
-            return Optional.of(new ResultTableBuilder<>(values.entrySet())
-                    .addText("name", Map.Entry::getKey)
-                    .addText("setting", Map.Entry::getValue)
+            return Optional.of(new ResultTableBuilder<>(List.of(Setting.values()))
+                    .addText("name", Setting::getSqlName)
+                    .addText("setting", this::getValue)
                     .build());
         }
         String name = switch (subject) {
@@ -76,7 +147,8 @@ final class SessionSettings {
             case "transaction isolation level" -> "transaction_isolation";
             default -> subject;
         };
-        return createValueView(name, values.get(name));
+        return createValueView(
+                name, Setting.findSetting(name).map(this::getValue).orElse(null));
     }
 
     /** Answers a SELECT of one session information function, such as {@code SELECT version()}. */
@@ -87,13 +159,31 @@ final class SessionSettings {
         }
         String function = query.group(1).toLowerCase(Locale.ROOT);
         String value = switch (function) {
-            case "version" -> "PostgreSQL " + COMPATIBLE_VERSION + " (Bullpen)";
+            case "version" -> "PostgreSQL " + getValue(Setting.SERVER_VERSION) + " (Bullpen)";
             case "current_database", "current_catalog" -> "bullpen";
             case "current_schema" -> "public";
             case "current_user", "session_user" -> user;
             default -> null;
         };
         return createValueView(function, value);
+    }
+
+    private String resolveValue(Statement.SetParameter assignment) {
+        Setting setting = Setting.requireSetting(assignment.name());
+        String value = assignment.value();
+        return value == null ? getResetValue(setting) : setting.normalizeValue(value);
+    }
+
+    private String getValue(Setting setting) {
+        return localValues.getOrDefault(setting, sessionValues.getOrDefault(setting, getResetValue(setting)));
+    }
+
+    private String getResetValue(Setting setting) {
+        return startupValues.getOrDefault(
+                setting,
+                setting == Setting.TRANSACTION_READ_ONLY
+                        ? getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY)
+                        : setting.getDefaultValue());
     }
 
     private static Optional<ResultTable> createValueView(String name, @Nullable String value) {

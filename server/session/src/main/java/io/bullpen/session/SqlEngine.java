@@ -27,7 +27,7 @@ public final class SqlEngine implements SqlService {
         this(control, log, namespace, clock, false);
     }
 
-    /** Roles apply if {@code authenticated}, which says that callers check a password before {@link #openSession}. */
+    /** Roles apply if {@code authenticated}, which says that callers check a password before they use a session. */
     public SqlEngine(
             ClusterControl control, LogService log, Namespace namespace, InstantSource clock, boolean authenticated) {
         this.authenticated = authenticated;
@@ -38,13 +38,20 @@ public final class SqlEngine implements SqlService {
     }
 
     @Override
-    public SqlSession openSession(String user, Consumer<String> notices) {
+    public SqlSession openSession(String user, Consumer<String> clientNotices) {
         SessionSettings settings = new SessionSettings(user);
+        Consumer<String> notices = notice -> {
+            if (settings.areNoticesEnabled()) {
+                clientNotices.accept(notice);
+            }
+        };
+        SessionUser sessionUser =
+                authenticated ? SessionUser.ofAuthenticated(user, control.getCatalog()) : SessionUser.ofTrusted(user);
         return new ClientSession(
                 control,
                 settings,
                 new ReadCommands(control, namespace, settings, new SelectCommands(control, log, readBudget, notices)),
-                new WriteCommands(control, editor, new SessionUser(user, authenticated), notices),
+                new WriteCommands(control, editor, sessionUser, notices),
                 new PlanningCommands(control, editor.getSampler()),
                 notices);
     }

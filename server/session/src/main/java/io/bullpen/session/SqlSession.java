@@ -1,6 +1,7 @@
 package io.bullpen.session;
 
 import io.bullpen.data.Column;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,18 @@ import java.util.Optional;
  * an interrupt cancels them. Errors for the user are {@code QueryException}s.
  */
 public interface SqlSession extends AutoCloseable {
+    /** Applies the settings with which the client connected, to which {@code RESET} returns. */
+    void applyStartupParameters(Map<String, String> parameters);
+
+    /**
+     * Throws if the user was dropped, or another session changed the user's password. Any thread may call it. A server
+     * calls it periodically, to end a session that is idle or waits for rows.
+     */
+    void checkAuthorization();
+
+    /** Returns the time after which the server must cancel a statement, or zero if there is no limit. */
+    Duration getStatementTimeout();
+
     /** Parses statements separated by semicolons. The positions in their errors refer to {@code sql}. */
     List<Command> parseCommands(String sql);
 

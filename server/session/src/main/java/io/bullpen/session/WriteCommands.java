@@ -129,6 +129,8 @@ final class WriteCommands {
                 .table();
         return new Result.CopyIn(
                 ColumnLists.resolveColumns(table, statement.columns()).size(), data -> {
+                    // The client can send the data long after the statement.
+                    checkTablePrivilege();
                     RowEdit edit = awaitChange(notices -> editor.editRows(
                             statement.table(),
                             version -> new CopyReader(statement, version, notices).readEdit(data),

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.session.read.CommittedRows;
+import io.bullpen.session.read.QueryPreview;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.binder.QueryTranslator;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -173,6 +179,50 @@ class ReadStatementsTest extends SessionFixture {
                 .hasSizeBetween(2, 10)
                 .allMatch(row -> row.endsWith("|1000"))
                 .endsWith("2027-01-07 23:59:59|1000");
+    }
+
+    @Test
+    void omitsPartialWindowsWhenPreviewReachesRecordLimit() throws InterruptedException {
+        for (int millis = -5_000; millis < 0; millis++) {
+            appendTrade(0, millis);
+        }
+        var query = QueryTranslator.translateSelect(
+                new SqlText(COUNTS.replace("'1'", "'0.5'"), 0), CommittedRows.listRelations(control.catalog));
+        try (var preview = new QueryPreview(log, control.catalog, query.plan(), 2_000, notices::add)) {
+            assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));
+        }
+        assertThat(notices.getLast()).contains("omits windows that begin earlier");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"avro | 2.5 AS ask, 1.5 AS bid", "json | 1.25 AS bid, 2.5 AS ask", "json | 1.5 AS bid"})
+    void endsSubscriptionThatWouldMisreadReplacement(String format, String selectList) throws InterruptedException {
+        execute("CREATE QUERY a WITH ('format' = '%s') AS SELECT 1.5 AS bid, 2.5 AS ask FROM trades".formatted(format));
+        execute("DECLARE c CURSOR FOR SUBSCRIBE a");
+        control.earliestCutsByDataflow.put(getDataflow("a").id(), toNanos(1000));
+        execute("CREATE OR REPLACE QUERY a AS SELECT %s FROM trades".formatted(selectList));
+        appendValue("bullpen.results.a", 0, "{}");
+        assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("replaced");
+    }
+
+    @Test
+    void sendsNoRowToDroppedUser() throws InterruptedException {
+        execute("CREATE USER ann PASSWORD 'secret'");
+        SqlEngine engine = new SqlEngine(control, log, Namespace.DEFAULT, InstantSource.system(), true);
+        try (SqlSession session = engine.openSession("ann", notices::add)) {
+            var rows = (Result.Rows) session.parseCommands("SUBSCRIBE q")
+                    .getFirst()
+                    .prepareExecution()
+                    .action()
+                    .execute();
+            appendResults(0, 1);
+            assertThat(rows.cursor().readBatch()).hasSize(1);
+            execute("DROP USER ann");
+            appendResults(1, 2);
+            assertThatThrownBy(rows.cursor()::readBatch).hasMessageContaining("was dropped");
+        }
     }
 
     @Test

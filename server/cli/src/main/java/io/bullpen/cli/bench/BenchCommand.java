@@ -6,13 +6,13 @@ import io.bullpen.benchmark.ClusterClient;
 import io.bullpen.benchmark.ClusterProcesses;
 import io.bullpen.benchmark.Report;
 import io.bullpen.benchmark.Workload;
-import io.bullpen.cli.BullpenCommand;
-import io.bullpen.cli.CommandException;
-import io.bullpen.cli.TopologyOptions;
 import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.Installation;
 import io.bullpen.cli.generate.FeedArguments;
 import io.bullpen.cli.local.ClusterTopology;
 import io.bullpen.cli.local.LocalCluster;
+import io.bullpen.cli.option.TopologyOptions;
 import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
@@ -55,7 +55,7 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--workload",
             paramLabel = "DIRECTORY",
             description = "Holds schema.sql and a CSV file per reference table.")
-    private Path workloadDirectory = BullpenCommand.getWorkloadDirectory();
+    private Path workloadDirectory = Installation.getWorkloadDirectory();
 
     @Option(names = "--queries", paramLabel = "FILE", description = "The query file, relative to that directory.")
     private Path queryFile = Path.of("standard.sql");

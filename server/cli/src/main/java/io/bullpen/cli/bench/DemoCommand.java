@@ -2,9 +2,9 @@ package io.bullpen.cli.bench;
 
 import io.bullpen.benchmark.BenchmarkSettings;
 import io.bullpen.benchmark.Workload;
-import io.bullpen.cli.BullpenCommand;
-import io.bullpen.cli.TopologyOptions;
+import io.bullpen.cli.common.Installation;
 import io.bullpen.cli.local.LocalStatus;
+import io.bullpen.cli.option.TopologyOptions;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
@@ -76,7 +76,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     private BenchmarkSettings readSettings() throws IOException {
-        Path directory = BullpenCommand.getWorkloadDirectory();
+        Path directory = Installation.getWorkloadDirectory();
         long defaultRate = Math.clamp(
                 MAX_DEFAULT_EVENT_COUNT / Math.max(1, duration.toSeconds()),
                 1,

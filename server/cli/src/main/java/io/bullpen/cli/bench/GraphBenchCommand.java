@@ -1,7 +1,7 @@
 package io.bullpen.cli.bench;
 
 import io.bullpen.benchmark.graph.GraphBenchmark;
-import io.bullpen.cli.BullpenCommand;
+import io.bullpen.cli.common.Installation;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.plan.table.DataFormat;
 import java.io.IOException;
@@ -23,7 +23,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
     private CommandSpec command = CommandSpec.create();
 
     @Option(names = "--workload", description = "Directory with schema.sql and its CSV files.")
-    private Path directory = BullpenCommand.getWorkloadDirectory();
+    private Path directory = Installation.getWorkloadDirectory();
 
     @Option(names = "--queries", description = "Query file, relative to the workload.")
     private Path queryFile = Path.of("standard.sql");

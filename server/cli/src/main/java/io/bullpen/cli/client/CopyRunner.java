@@ -1,9 +1,10 @@
 package io.bullpen.cli.client;
 
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -12,11 +13,11 @@ import java.sql.SQLException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.postgresql.copy.CopyManager;
+import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Runs everything that uses the COPY protocol: COPY, its client-side form with a file, and SUBSCRIBE. */
-record CopyRunner(CopyManager copyManager, PrintWriter output) {
+record CopyRunner(PGConnection connection, PrintWriter output) {
     private static final Pattern FILE_COPY = Pattern.compile(
             "(?i)(?<source>\\(.*\\)(?=\\s+to\\s)|.+?)\\s+(?<direction>from|to)\\s+(?:'(?<quoted>(?:[^']|'')*)'|(?<plain>\\S+))(?<options>.*)");
 
@@ -28,15 +29,15 @@ record CopyRunner(CopyManager copyManager, PrintWriter output) {
     boolean tryRunStatement(String sql) throws SQLException, IOException {
         Lexer lexer = new Lexer(sql, 0);
         if (isSubscribe(sql)) {
-            printRows(copyManager.copyOut("COPY (" + sql + ") TO STDOUT CSV HEADER"), output);
+            printRows(connection.getCopyAPI().copyOut("COPY (" + sql + ") TO STDOUT CSV HEADER"), output);
         } else if (!lexer.readToken().matches("copy")) {
             return false;
         } else if (Stream.generate(lexer::readToken)
                 .takeWhile(token -> token.kind() != Token.Kind.END)
                 .anyMatch(token -> token.matches("stdin"))) {
-            output.println("COPY " + copyManager.copyIn(sql, System.in));
+            output.println("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
         } else {
-            printRows(copyManager.copyOut(sql), output);
+            printRows(connection.getCopyAPI().copyOut(sql), output);
         }
         return true;
     }
@@ -56,12 +57,32 @@ record CopyRunner(CopyManager copyManager, PrintWriter output) {
             tryRunStatement(sql);
         } else if (loads) {
             try (InputStream input = new FileInputStream(file)) {
-                output.println("COPY " + copyManager.copyIn(sql, input));
+                output.println("COPY " + connection.getCopyAPI().copyIn(sql, input));
             }
         } else {
-            try (PrintWriter target = new PrintWriter(file, StandardCharsets.UTF_8)) {
-                output.println("COPY " + printRows(copyManager.copyOut(sql), target));
+            saveRows(connection.getCopyAPI().copyOut(sql), file);
+        }
+    }
+
+    /** Takes a {@code copy} that has started, so that a statement that is refused leaves {@code file} unchanged. */
+    private void saveRows(CopyOut copy, String file) throws SQLException, IOException {
+        try (PrintWriter target = new PrintWriter(file, StandardCharsets.UTF_8)) {
+            output.println("COPY " + printRows(copy, target));
+        } catch (FileNotFoundException failure) {
+            abortCopy(copy, failure);
+            throw failure;
+        }
+    }
+
+    /** Cancels {@code copy} and reads to its end, so that the next statement does not receive its messages. */
+    private void abortCopy(CopyOut copy, IOException cause) {
+        try {
+            connection.cancelQuery();
+            while (copy.isActive()) {
+                copy.readFromCopy();
             }
+        } catch (SQLException cancellation) {
+            cause.addSuppressed(cancellation);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.cli.client;
 
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.TextInput;
 import io.bullpen.sql.SqlScript;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,7 +27,7 @@ final class InteractiveShell {
             terminal.writer().println("End statements with a semicolon. " + ScriptRunner.HELP);
             while (runner.isOpen()) {
                 try {
-                    runner.runScript(readInput(reader));
+                    runner.runScript(TextInput.requireDecoded(readInput(reader)));
                 } catch (CommandException failure) {
                     errors.println(failure.getMessage());
                 }

@@ -1,6 +1,6 @@
 package io.bullpen.cli.client;
 
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import java.io.IOException;
@@ -36,7 +36,7 @@ final class ScriptRunner {
     ScriptRunner(Connection connection, PrintWriter output) throws SQLException {
         this.connection = connection;
         this.output = output;
-        copyRunner = new CopyRunner(connection.unwrap(PGConnection.class).getCopyAPI(), output);
+        copyRunner = new CopyRunner(connection.unwrap(PGConnection.class), output);
     }
 
     static boolean isMetaCommand(String input) {

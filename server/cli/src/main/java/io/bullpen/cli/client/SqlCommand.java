@@ -1,10 +1,10 @@
 package io.bullpen.cli.client;
 
-import io.bullpen.cli.DataDirectoryOption;
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.TextInput;
+import io.bullpen.cli.option.DataDirectoryOption;
 import java.io.Console;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -63,6 +63,9 @@ public final class SqlCommand implements Callable<Integer> {
                 runner.runScript(script);
             }
         }
+        if (command.commandLine().getOut().checkError()) {
+            throw new CommandException("the output is incomplete, because it was closed or its disk is full");
+        }
         return 0;
     }
 
@@ -70,14 +73,16 @@ public final class SqlCommand implements Callable<Integer> {
     private List<String> readScripts() throws IOException {
         List<String> scripts = new ArrayList<>();
         for (Path file : Objects.requireNonNullElse(files, List.<Path>of())) {
-            scripts.add(Files.readString(file));
+            scripts.add(TextInput.readFile(file));
         }
-        scripts.addAll(Objects.requireNonNullElse(statements, List.of()));
+        for (String statement : Objects.requireNonNullElse(statements, List.<String>of())) {
+            scripts.add(TextInput.requireDecoded(statement));
+        }
         if (scripts.isEmpty()
                 && Optional.ofNullable(System.console())
                         .filter(Console::isTerminal)
                         .isEmpty()) {
-            scripts.add(new String(System.in.readAllBytes(), StandardCharsets.UTF_8));
+            scripts.add(TextInput.decodeText(System.in.readAllBytes(), "standard input"));
         }
         return scripts;
     }

@@ -1,7 +1,7 @@
 package io.bullpen.cli.generate;
 
-import io.bullpen.cli.BullpenCommand;
-import io.bullpen.cli.KafkaOptions;
+import io.bullpen.cli.common.Installation;
+import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Parallelism;
@@ -48,7 +48,7 @@ public final class GenerateCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         FeedOptions options = feed.buildOptions(
                 new Parallelism(instanceIndex, instanceCount, threadCount),
-                BullpenCommand.getWorkloadDirectory(),
+                Installation.getWorkloadDirectory(),
                 List.of());
         try (KafkaLogService log = kafka.connectLog()) {
             Generator.createTopic(log, options.destination(), Map.of());

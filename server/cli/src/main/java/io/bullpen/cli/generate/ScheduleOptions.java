@@ -1,6 +1,6 @@
 package io.bullpen.cli.generate;
 
-import static io.bullpen.cli.BullpenCommand.parseDuration;
+import static io.bullpen.cli.common.Durations.parseDuration;
 
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.Schedule;

@@ -1,6 +1,6 @@
 package io.bullpen.cli.generate;
 
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

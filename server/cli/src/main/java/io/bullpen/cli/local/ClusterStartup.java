@@ -1,6 +1,6 @@
 package io.bullpen.cli.local;
 
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.bullpen.cli.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.console.HealthReport;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

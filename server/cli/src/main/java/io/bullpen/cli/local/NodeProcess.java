@@ -1,7 +1,7 @@
 package io.bullpen.cli.local;
 
-import io.bullpen.cli.BullpenCommand;
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.Installation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,7 +33,7 @@ record NodeProcess(LocalNode node, Path directory) {
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), token));
         command.addAll(0, new CorePinning(topology, node).listLauncher());
         command.addAll(commandLine.listJavaOptions());
-        command.add(BullpenCommand.class.getName());
+        command.add(Installation.MAIN_CLASS);
         command.addAll(commandLine.listArguments());
         command.add("--data-dir=" + directory.resolve("data"));
         command.add("--ready-file=" + getReadyFile());

@@ -2,7 +2,7 @@ package io.bullpen.cli.node;
 
 import io.bullpen.broker.Broker;
 import io.bullpen.broker.BrokerSettings;
-import io.bullpen.cli.PropertiesFile;
+import io.bullpen.cli.common.PropertiesFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.bullpen.cli.node;
 
 import io.bullpen.catalog.UserEntry;
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.console.ConsoleBackend;

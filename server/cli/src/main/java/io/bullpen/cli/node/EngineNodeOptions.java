@@ -1,6 +1,6 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.cli.KafkaOptions;
+import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.Transport;

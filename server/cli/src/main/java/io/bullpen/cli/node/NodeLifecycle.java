@@ -1,6 +1,6 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;

@@ -1,6 +1,6 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.cli.CommandException;
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
 import io.bullpen.dataflow.task.TaskSettings;

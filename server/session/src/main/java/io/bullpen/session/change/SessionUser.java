@@ -8,27 +8,51 @@ import io.bullpen.data.SqlState;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The user of a session. Each check takes the current catalog, so a changed role applies to open sessions.
  *
  * @param authenticated false on a coordinator without credentials, where every user is an administrator
+ * @param verifiers the user's password verifier when the session began, and those that the session has set. Each has a
+ *     random salt, so a later user with the same name and password has another.
  */
-public record SessionUser(String name, boolean authenticated) {
+public record SessionUser(String name, boolean authenticated, Set<String> verifiers) {
     public static SessionUser ofTrusted(String name) {
-        return new SessionUser(name, false);
+        return new SessionUser(name, false, ConcurrentHashMap.newKeySet());
     }
 
-    public void checkExists(Catalog catalog) {
-        if (!isAdministrator(catalog) && catalog.findUser(name).isEmpty()) {
+    public static SessionUser ofAuthenticated(String name, Catalog catalog) {
+        SessionUser user = new SessionUser(name, true, ConcurrentHashMap.newKeySet());
+        catalog.findUser(name).ifPresent(user::acceptVerifier);
+        return user;
+    }
+
+    /** Throws if the user was dropped, or another session changed the password. Any thread may call it. */
+    public void checkAuthorization(Catalog catalog) {
+        if (authenticated
+                && !name.equals(Credentials.ADMINISTRATOR)
+                && catalog.findUser(name)
+                        .map(UserEntry::verifier)
+                        .filter(verifiers::contains)
+                        .isEmpty()) {
             throw new QueryException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                    "user \"%s\" was dropped; connect as another user".formatted(name));
+                    "user \"%s\" was dropped or has a new password; connect again".formatted(name));
+        }
+    }
+
+    /** Keeps the session authorized under the password of {@code entry}, if that is the session's user. */
+    void acceptVerifier(UserEntry entry) {
+        if (entry.name().equals(name)) {
+            verifiers.add(entry.verifier());
         }
     }
 
     /** {@code action} completes the sentence "only an administrator can ...". */
     public void checkAdministrator(Catalog catalog, String action) {
+        checkAuthorization(catalog);
         if (!isAdministrator(catalog)) {
             throw new QueryException(
                     SqlState.INSUFFICIENT_PRIVILEGE,

@@ -29,6 +29,7 @@ record UserChanges(ChangeContext context, SessionUser actor) {
     }
 
     CompletableFuture<Catalog> alterUser(Statement.AlterUser statement) {
+        actor.checkAuthorization(context.catalog());
         if (!statement.name().equals(actor.name()) || statement.administrator() != null) {
             actor.checkAdministrator(context.catalog(), "change a role, or the password of another user");
         }
@@ -65,6 +66,7 @@ record UserChanges(ChangeContext context, SessionUser actor) {
         if (!actor.authenticated()) {
             context.notices().accept("passwords and roles apply only once the nodes run with --credentials");
         }
+        actor.acceptVerifier(user);
         return context.recordChanges(List.of(user));
     }
 

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** Holds the output of a {@link LocalDataflow}, and decodes it when the client needs more rows. */
 final class LocalOutput {
     private final ResultDecoder decoder;
-    private final Consumer<String> errorListener;
+    private final Consumer<ErrorRecord> errorListener;
     private final Queue<ByteReader> chunks = new ArrayDeque<>();
 
     /** {@code errorListener} receives the first error record of each chunk of errors. */
-    LocalOutput(List<Column> columns, Consumer<String> errorListener) {
+    LocalOutput(List<Column> columns, Consumer<ErrorRecord> errorListener) {
         this.decoder = new ResultDecoder(columns, LocalDataflow.OUTPUT_FORMAT);
         this.errorListener = errorListener;
     }
@@ -32,7 +32,7 @@ final class LocalOutput {
     void addChunk(TaskGraph.OutputChunk chunk) {
         ByteReader records = new ByteReader(chunk.records());
         if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
-            errorListener.accept(readValue(records).decodeUtf8());
+            errorListener.accept(ErrorRecord.decodeRecord(readValue(records)));
         } else {
             chunks.add(records);
         }

@@ -2,7 +2,6 @@ package io.bullpen.session.read;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
-import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -22,7 +21,6 @@ import io.bullpen.session.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -159,13 +157,8 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
     }
 
     /** The other fields of an error record describe the synthetic event times, so only its reason is reported. */
-    private static void failStatement(String errorRecord) {
-        String reason = Arrays.stream(EvaluationError.values())
-                .map(EvaluationError::getReason)
-                .filter(errorRecord::contains)
-                .findFirst()
-                .orElseThrow();
-        throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "an expression failed: " + reason);
+    private static void failStatement(ErrorRecord record) {
+        throw record.error().toException();
     }
 
     private static final class SingleBatch implements TaskGraph.SourceRows {

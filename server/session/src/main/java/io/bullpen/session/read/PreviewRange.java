@@ -13,7 +13,7 @@ final class PreviewRange {
     private static final int PROBE_RECORDS = 32;
 
     private static final int MIN_PARTITION_RECORDS = 1024;
-    private static final long MAX_RECORDS = 1 << 24;
+
     private static final long NO_TIME = Long.MIN_VALUE;
 
     private final Topic topic;
@@ -32,13 +32,14 @@ final class PreviewRange {
         this.probedNanos = new long[ranges.size()];
     }
 
-    static PreviewRange findRange(Topic topic, StreamTable table, long spanNanos) throws InterruptedException {
+    static PreviewRange findRange(Topic topic, StreamTable table, long spanNanos, long maxRecordCount)
+            throws InterruptedException {
         PreviewRange range = new PreviewRange(topic, table);
         List<Integer> pending =
                 IntStream.range(0, topic.offsets().size()).boxed().toList();
         range.probePartitions(pending, PROBE_RECORDS);
         for (long distance = MIN_PARTITION_RECORDS;
-                !pending.isEmpty() && range.countRecords() <= MAX_RECORDS / 2;
+                !pending.isEmpty() && range.countRecords() <= maxRecordCount / 2;
                 distance *= 2) {
             range.probePartitions(pending, distance);
             pending = pending.stream()
@@ -65,7 +66,7 @@ final class PreviewRange {
     /** Returns the event time from which no row is missing, or {@code Long.MIN_VALUE} if every row read is to be used. */
     long computeStartNanos() {
         return IntStream.range(0, ranges.size())
-                .filter(partition -> complete && !isWholePartition(partition))
+                .filter(partition -> !isWholePartition(partition))
                 .mapToLong(partition -> probedNanos[partition] + table.latenessNanos() + 1)
                 .max()
                 .orElse(Long.MIN_VALUE);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryPreview implements ResultCursor<List<@Nullable Object>> {
     public static final int MAX_MEBIBYTES = 96;
+    public static final long MAX_RECORD_COUNT = 1 << 24;
     private static final long MIN_SPAN_NANOS = 1_000_000_000;
 
     private final PreviewSource source;
@@ -29,14 +30,15 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     private final LocalOutput output;
     private boolean errorReported;
 
-    /** Locates the recent records, and sends a notice that describes them. */
-    public QueryPreview(LogService log, Catalog catalog, LogicalPlan plan, Consumer<String> notices)
+    /** Locates at most {@code maxRecordCount} recent records, and sends a notice that describes them. */
+    public QueryPreview(
+            LogService log, Catalog catalog, LogicalPlan plan, long maxRecordCount, Consumer<String> notices)
             throws InterruptedException {
         StreamTable table = plan.findStream();
         Topic topic = Topic.describeTopic(log, table.topic());
         // Twice the window size contains a whole window, however the windows are aligned.
-        PreviewRange range =
-                PreviewRange.findRange(topic, table, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.sumWindowSizes(plan)));
+        PreviewRange range = PreviewRange.findRange(
+                topic, table, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.sumWindowSizes(plan)), maxRecordCount);
         long startNanos = range.computeStartNanos();
         notices.accept(describeRange(table, range));
         this.notices = notices;
@@ -68,10 +70,10 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         source.close();
     }
 
-    private void reportError(String errorRecord) {
+    private void reportError(ErrorRecord record) {
         if (!errorReported) {
             errorReported = true;
-            notices.accept("evaluation errors remove rows from the result; the first is " + errorRecord);
+            notices.accept("evaluation errors remove rows from the result; the first is " + record.text());
         }
     }
 
@@ -88,14 +90,14 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     }
 
     private static String describeRange(StreamTable table, PreviewRange range) {
-        if (!range.isComplete()) {
-            return "the preview reads only the last %d records of \"%s\", so its windows and frames lack rows"
-                    .formatted(range.countRecords(), table.name());
-        }
         long startNanos = range.computeStartNanos();
-        return "the preview reads \"%s\" from %s to its newest record"
+        String description = "the preview reads \"%s\" from %s to its newest record"
                 .formatted(
                         table.name(),
                         startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos));
+        return range.isComplete()
+                ? description
+                : "%s; it is limited to %d records and omits windows that begin earlier, so use CREATE QUERY for those"
+                        .formatted(description, range.countRecords());
     }
 }

@@ -31,16 +31,25 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
         if (listIncompatibleWriters().anyMatch(writer -> includesHistory || !isFinished(writer))) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "Avro query \"%s\" was replaced by one with other columns; SUBSCRIBE FROM LATEST once the replacement applies"
+                    "query \"%s\" was replaced by one with other columns; SUBSCRIBE FROM LATEST once the replacement applies"
                             .formatted(entry.query().name()));
         }
     }
 
-    /** JSON is matched by name, but an Avro record does not identify its schema. */
     private Stream<QueryEntry> listIncompatibleWriters() {
-        return listWriters()
-                .filter(writer -> writer.query().format() == DataFormat.AVRO
-                        && !listUnnamedColumns(writer).equals(listUnnamedColumns(entry)));
+        return listWriters().filter(writer -> !isCompatible(writer));
+    }
+
+    /**
+     * An Avro record does not identify its schema. Earlier JSON rows are converted to the current columns by name, but
+     * the outdated columns of an open subscription would round or omit the values of later rows.
+     */
+    private boolean isCompatible(QueryEntry writer) {
+        List<Column> writtenColumns = CommittedRows.listColumns(writer.query());
+        List<Column> readColumns = CommittedRows.listColumns(entry.query());
+        return writer.query().format() == DataFormat.JSON
+                ? writer.query().id() < entry.query().id() || writtenColumns.containsAll(readColumns)
+                : writtenColumns.equals(readColumns);
     }
 
     private Stream<QueryEntry> listWriters() {
@@ -53,11 +62,5 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
         return writer.endNanos() != QueryEntry.NO_END
                 && (dataflow == null
                         || DataflowProgress.of(dataflow, control.getStatus()).getCommittedNanos() >= writer.endNanos());
-    }
-
-    private static List<Column> listUnnamedColumns(QueryEntry writer) {
-        return writer.query().plan().columns().stream()
-                .map(column -> new Column("", column.type(), column.nullable()))
-                .toList();
     }
 }

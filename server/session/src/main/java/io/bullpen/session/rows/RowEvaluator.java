@@ -1,7 +1,5 @@
 package io.bullpen.session.rows;
 
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -62,9 +60,7 @@ final class RowEvaluator {
             Vector vector = reader.read();
             byte mark = vector.getMark(row);
             if (mark != Vector.PRESENT && mark != Vector.NULL) {
-                throw new QueryException(
-                        SqlState.INVALID_PARAMETER_VALUE,
-                        "an expression failed: " + Vector.toError(mark).getReason());
+                throw Vector.toError(mark).toException();
             }
             values.add(vector.getObject(row));
         }

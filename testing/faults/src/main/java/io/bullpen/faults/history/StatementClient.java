@@ -1,8 +1,8 @@
 package io.bullpen.faults.history;
 
 import io.bullpen.benchmark.ClusterClient;
-import io.bullpen.cli.CommandException;
 import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.cli.common.CommandException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.bullpen.faults.process;
 
 import io.bullpen.benchmark.ClusterClient;
-import io.bullpen.cli.CommandException;
 import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.local.Polling;
 import io.bullpen.data.ByteReader;
 import io.bullpen.faults.audit.ResultTimeline;

@@ -1,6 +1,6 @@
 package io.bullpen.faults.process;
 
-import io.bullpen.cli.BullpenCommand;
+import io.bullpen.cli.common.Durations;
 import io.bullpen.faults.audit.PromiseAudit;
 import io.bullpen.faults.audit.RunHistory;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class FaultTestCommand implements Callable<Integer> {
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new FaultTestCommand())
-                .registerConverter(Duration.class, BullpenCommand::parseDuration)
+                .registerConverter(Duration.class, Durations::parseDuration)
                 .execute(arguments));
     }
 

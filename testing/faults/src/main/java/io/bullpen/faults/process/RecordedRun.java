@@ -2,8 +2,8 @@ package io.bullpen.faults.process;
 
 import io.bullpen.benchmark.ClusterClient;
 import io.bullpen.benchmark.Workload;
-import io.bullpen.cli.BullpenCommand;
 import io.bullpen.cli.client.SqlConnections;
+import io.bullpen.cli.common.Installation;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.faults.audit.Episode;
 import io.bullpen.faults.audit.RunHistory;
@@ -65,7 +65,7 @@ final class RecordedRun {
         this.options = options;
         this.cluster = cluster;
         this.sandbox = sandbox;
-        Path directory = BullpenCommand.getWorkloadDirectory();
+        Path directory = Installation.getWorkloadDirectory();
         workload = Workload.readDirectory(directory, options.queryFile, STREAM_OPTIONS, Map.of("start", "latest"));
         symbols = SymbolMix.resizeNames(SymbolMix.readNames(directory.resolve("symbols.csv")), options.symbolCount);
         destination =

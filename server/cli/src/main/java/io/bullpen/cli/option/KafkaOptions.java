@@ -1,10 +1,13 @@
-package io.bullpen.cli;
+package io.bullpen.cli.option;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.PropertiesFile;
 import io.bullpen.cli.local.ClusterAccess;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.kafka.KafkaLogService;
+import io.bullpen.sql.ClientProperties;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,7 +119,14 @@ public final class KafkaOptions {
     }
 
     private Map<String, String> readProperties() throws IOException {
-        return PropertiesFile.readProperties(resolveAccess().kafkaConfig());
+        Path file = resolveAccess().kafkaConfig();
+        Map<String, String> properties = PropertiesFile.readProperties(file);
+        for (String name : properties.keySet()) {
+            ClientProperties.findNameError(name).ifPresent(message -> {
+                throw new CommandException(file + ": " + message);
+            });
+        }
+        return properties;
     }
 
     private ClusterAccess resolveAccess() throws IOException {

@@ -1,8 +1,7 @@
-package io.bullpen.cli;
+package io.bullpen.cli.common;
 
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
@@ -17,11 +16,9 @@ public final class PropertiesFile {
     public static Map<String, String> readProperties(@Nullable Path file) throws IOException {
         Map<String, String> values = new TreeMap<>();
         if (file != null) {
-            try (Reader reader = Files.newBufferedReader(file)) {
-                Properties properties = new Properties();
-                properties.load(reader);
-                properties.forEach((name, value) -> values.put(name.toString(), value.toString()));
-            }
+            Properties properties = new Properties();
+            properties.load(new StringReader(TextInput.readFile(file)));
+            properties.forEach((name, value) -> values.put(name.toString(), value.toString()));
         }
         return values;
     }

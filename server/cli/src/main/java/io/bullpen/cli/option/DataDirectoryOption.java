@@ -1,4 +1,4 @@
-package io.bullpen.cli;
+package io.bullpen.cli.option;
 
 import io.bullpen.cli.local.LocalCluster;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.bullpen.cli;
+package io.bullpen.cli.common;
 
 /** A failure that the user can correct. Its message is printed without a stack trace. */
 public final class CommandException extends RuntimeException {

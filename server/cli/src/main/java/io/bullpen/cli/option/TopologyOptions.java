@@ -1,5 +1,6 @@
-package io.bullpen.cli;
+package io.bullpen.cli.option;
 
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.local.ClusterTopology;
 import java.nio.file.Path;
 import java.util.Objects;

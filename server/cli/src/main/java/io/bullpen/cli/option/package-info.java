@@ -1,0 +1,2 @@
+/** The groups of options that several commands share. */
+package io.bullpen.cli.option;
