@@ -86,6 +86,23 @@ public final class SimulatedLog {
         }
     }
 
+    /** Creates a topic of an earlier simulation, with {@code offsets} by partition and as yet no records. */
+    public void restoreTopic(String name, String id, List<OffsetRange> offsets) {
+        List<SimulatedPartition> partitions = new ArrayList<>();
+        offsets.forEach(range -> partitions.add(SimulatedPartition.withOffsets(range)));
+        topics.put(name, new Topic(id, partitions, /* compacted= */ false));
+    }
+
+    /** Sets the committed record at {@code offset} of a restored topic. */
+    public void restoreRecord(
+            LogPartition partition,
+            long offset,
+            long timestampMillis,
+            @Nullable ByteSlice key,
+            @Nullable ByteSlice value) {
+        getPartition(partition).setEntry(offset, new SimulatedPartition.Entry(timestampMillis, key, value, Map.of()));
+    }
+
     public void deleteTopic(String name) {
         topics.remove(name);
     }

@@ -8,6 +8,7 @@ import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,17 @@ final class SimulatedPartition {
             @Nullable ByteSlice key,
             @Nullable ByteSlice value,
             Map<String, ByteSlice> headers) {}
+
+    static SimulatedPartition withOffsets(OffsetRange offsets) {
+        SimulatedPartition partition = new SimulatedPartition();
+        partition.entries.addAll(Collections.nCopies((int) offsets.end(), null));
+        partition.deleteRecords(offsets.start());
+        return partition;
+    }
+
+    void setEntry(long offset, Entry entry) {
+        entries.set((int) offset, entry);
+    }
 
     OffsetRange getOffsets() {
         return new OffsetRange(startOffset, entries.size());

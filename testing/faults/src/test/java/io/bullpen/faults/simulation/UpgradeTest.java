@@ -1,0 +1,170 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Json;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.StoredFormat;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.LogicalNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.zip.InflaterInputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Continues clusters whose topics were written by a release. Never record a fixture again to make this test pass. */
+class UpgradeTest extends ClusterFixture {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final Json STORED_JSON = Json.forStoredData(
+            CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class, PositionLog.Progress.class);
+
+    UpgradeTest() {
+        super(1L << 31);
+    }
+
+    /** The sources lack the records below the checkpoints, so the state can only come from those. */
+    @ParameterizedTest(name = "{0} on {1} tasks, second restart: {2}")
+    @CsvSource({
+        "8f81eaf/aggregates, 4, false",
+        "8f81eaf/aggregates, 3, true",
+        "8f81eaf/sharing, 1, false",
+        "8f81eaf/sharing, 4, true",
+        "8f81eaf/partitioned, 3, true",
+        "8f81eaf/plan-changes, 5, false",
+        "8f81eaf/complete-merge, 3, false",
+        "8f81eaf/pending-merge, 2, true"
+    })
+    void continuesWithTheOutputOfTheRelease(String name, int taskCount, boolean restartsAgain) throws IOException {
+        ReleaseFixture fixture = restoreFixture(name);
+        cluster.startCoordinator("coordinator");
+        cluster.startWorker("worker", taskCount);
+        simulator.runFor(6000);
+        List<ReleaseFixture.InputRecord> input = fixture.laterInput();
+        appendInput(input.subList(0, input.size() / 2));
+        if (restartsAgain) {
+            cluster.getProcess("worker").kill();
+            cluster.startWorker("worker", 2);
+        }
+        appendInput(input.subList(input.size() / 2, input.size()));
+        simulator.runFor(2000);
+        fixture.finalStatements().forEach(this::execute);
+        simulator.runFor(10_000);
+
+        assertThat(getCatalog().dataflows().values())
+                .filteredOn(dataflow -> !dataflow.table().equals("failed"))
+                .extracting(DataflowEntry::error)
+                .containsOnlyNulls();
+        SortedMap<String, String> actual = ReleaseFixture.summarizeOutput(log, fixture.topics());
+        assertThat(fixture.expectedOutput().entrySet())
+                .isNotEmpty()
+                .filteredOn(expected -> !expected.getValue().equals(actual.get(expected.getKey())))
+                .map(expected -> "%s has %s, expected %s%n"
+                        .formatted(expected.getKey(), actual.get(expected.getKey()), expected.getValue()))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"8f81eaf/sharing", "8f81eaf/partitioned", "8f81eaf/plan-changes", "8f81eaf/complete-merge"})
+    void preservesEveryStoredField(String name) throws IOException {
+        restoreFixture(name);
+        for (byte[] value : readValues(Namespace.DEFAULT.getCatalogPartition(), StoredFormat.CATALOG)) {
+            assertPreserved(
+                    value, MAPPER.readTree(value).has("changes") ? CatalogLog.Transaction.class : Catalog.class);
+        }
+        for (byte[] value : readValues(Namespace.DEFAULT.getPositionPartition(), StoredFormat.POSITION)) {
+            try (InputStream json = new InflaterInputStream(new ByteArrayInputStream(value))) {
+                assertPreserved(json.readAllBytes(), PositionLog.Progress.class);
+            }
+        }
+    }
+
+    private ReleaseFixture restoreFixture(String name) throws IOException {
+        ReleaseFixture fixture = ReleaseFixture.readResource(name);
+        simulator.runFor(fixture.restartMillis());
+        for (ReleaseFixture.Topic topic : fixture.topics()) {
+            log.restoreTopic(
+                    topic.name(),
+                    topic.id(),
+                    topic.partitions().stream()
+                            .map(partition -> new OffsetRange(partition.startOffset(), partition.endOffset()))
+                            .toList());
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                for (ReleaseFixture.StoredRecord record :
+                        topic.partitions().get(index).records()) {
+                    log.restoreRecord(
+                            new LogPartition(topic.name(), index),
+                            record.offset(),
+                            record.timestampMillis(),
+                            ReleaseFixture.toBytes(record.key()),
+                            ReleaseFixture.toBytes(record.value()));
+                }
+            }
+        }
+        return fixture;
+    }
+
+    private void appendInput(List<ReleaseFixture.InputRecord> records) {
+        long previousMillis = records.getFirst().timestampMillis();
+        for (ReleaseFixture.InputRecord record : records) {
+            simulator.runFor(record.timestampMillis() - previousMillis);
+            previousMillis = record.timestampMillis();
+            record.appendTo(log);
+        }
+    }
+
+    private List<byte[]> readValues(LogPartition partition, StoredFormat format) {
+        List<byte[]> values = new ArrayList<>();
+        ByteWriter value = new ByteWriter();
+        RecordCursor records = log.readCommitted(
+                        partition, log.listOffsets(partition.topic()).getFirst().start())
+                .records();
+        while (records.advance()) {
+            if (format.decodeRecord(records, value)) {
+                values.add(value.toSlice().copyBytes());
+                value.setLength(0);
+            }
+        }
+        assertThat(values).isNotEmpty();
+        return values;
+    }
+
+    /** Decodes {@code json} and encodes it again, which may add fields but must not lose or change one. */
+    private static void assertPreserved(byte[] json, Class<?> type) throws IOException {
+        ByteSlice encoded = STORED_JSON.encodeValue(STORED_JSON.decodeValue(ByteSlice.of(json), type));
+        assertContained(MAPPER.readTree(json), MAPPER.readTree(encoded.copyBytes()), "");
+    }
+
+    private static void assertContained(JsonNode expected, JsonNode actual, String path) {
+        if (expected.isObject()) {
+            expected.properties()
+                    .forEach(field -> assertContained(
+                            field.getValue(), actual.path(field.getKey()), path + "/" + field.getKey()));
+        } else if (expected.isArray()) {
+            assertThat(actual.size()).as(path).isEqualTo(expected.size());
+            for (int index = 0; index < expected.size(); index++) {
+                assertContained(expected.get(index), actual.get(index), path + "/" + index);
+            }
+        } else {
+            assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+        }
+    }
+}
