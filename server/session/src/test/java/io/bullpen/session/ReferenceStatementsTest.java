@@ -66,6 +66,14 @@ class ReferenceStatementsTest extends SessionFixture {
     }
 
     @Test
+    void refusesRowOfTotalsButNotKeyNamedTotal() throws InterruptedException {
+        String data = "symbol,sector,lot\nA,x,10\nB,y,20\nTotal,,";
+        assertThatThrownBy(() -> copyData(COPY_CSV, data + "30"))
+                .hasMessageContaining("line 4: the line holds the totals");
+        assertThat(copyData(COPY_CSV, data + "25")).isEqualTo("COPY 3");
+    }
+
+    @Test
     void takesTheDelimiterFromAHeaderWithTheColumnNames() throws Exception {
         copyData("COPY symbols FROM STDIN WITH (FORMAT csv, HEADER)", "\"Lot\";Symbol;Sector\r\n1;A;x, y\r\n");
         copyData("COPY symbols FROM STDIN WITH (FORMAT csv, HEADER)", "symbol\tsector\tlot\nB\t\t2\n");

@@ -19,7 +19,7 @@ import org.postgresql.copy.CopyOut;
 /** Runs everything that uses the COPY protocol: COPY, its client-side form with a file, and SUBSCRIBE. */
 record CopyRunner(PGConnection connection, PrintWriter output) {
     private static final Pattern FILE_COPY = Pattern.compile(
-            "(?i)(?<source>\\(.*\\)(?=\\s+to\\s)|.+?)\\s+(?<direction>from|to)\\s+(?:'(?<quoted>(?:[^']|'')*)'|(?<plain>\\S+))(?<options>.*)");
+            "(?iU)(?<source>\\(.*\\)(?=\\s+to\\s)|.+?)\\s+(?<direction>from|to)\\s+(?:'(?<quoted>(?:[^']|'')*)'|(?<plain>\\S+))(?<options>.*)");
 
     static boolean isSubscribe(String sql) {
         return new Lexer(sql, 0).readToken().matches("subscribe");

@@ -33,6 +33,7 @@ public final class CopyReader {
     private final List<Column> columns;
     private final RowEditBuilder edit;
     private final Consumer<String> notices;
+    private final TotalsDetector totals = new TotalsDetector();
     private @Nullable CopyLayout layout;
 
     public CopyReader(Statement.CopyIn statement, TableVersion version, Consumer<String> notices) {
@@ -91,7 +92,9 @@ public final class CopyReader {
         if (layout == null) {
             layout = CopyLayout.ofHeader(columns, fields, notices);
         } else {
-            edit.insertRow(columns, layout.parseRecord(fields));
+            List<@Nullable Object> row = layout.parseRecord(fields);
+            totals.checkRow(row);
+            edit.insertRow(columns, row);
         }
     }
 
