@@ -16,10 +16,22 @@ On a live feed the cached tail is always out of date, so each statement would de
 Log timestamps cap event times, so the clock is an upper bound that needs no I/O. It replaces the scan for 5 s after
 one that found the stream within 1 s of the clock. This assumes that the coordinator's clock is not behind the log's.
 
-The bound has a cost: a future-dated record before the tail is not read. A tail of only late records also gave a start
-watermark that was too low. The first scanned log timestamp bounds all earlier event times, so the scan now knows when
-that is possible, and repeats with 16 times the records. Scanning until it is certain would read the whole topic of a
-delayed feed, so beyond that it sends a notice.
+The bound had a cost: a future-dated record before the tail was not read, and a tail of only late records gave a start
+watermark that was too low. The first answer was to repeat the scan with 16 times the records and then to send a notice. That
+still lost rows, and the test for "certain" was itself wrong: it bounded *capped* event times, so a row 30 s ahead of its
+timestamp was skipped with no notice.
+
+The mistake was to assume that the coordinator must find the exact point. It needs only a point that is early enough, since the
+dataflow drops older rows at decoding speed, in parallel.
+
+| Option | Outcome |
+| --- | --- |
+| Start one `'max-future-skew'` later | No scan, but the first minute of every new table is lost. Not built. |
+| Always start from the last mark or the oldest offset | Exact, but a new table on a week of records reads the week. Kept only for `'max-future-skew' = 'off'`. |
+| Record an advance at the earlier offset, to make its watermark exact by decree | Makes the records of a delayed feed late for later `'earliest'` queries. Not built. |
+| Ask Kafka for the first offset with a timestamp of at least min(start - skew, newest event time) | Chosen. The lookup is exact even where timestamps decrease. A second bounded scan gives the watermark there. |
+
+That second watermark can still be too low. It cannot change a result, because every earlier record is older than the start.
 
 ## The time to create 300 queries
 

@@ -201,6 +201,13 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
+        return callOnIdleSession(
+                "search the timestamps of topic \"%s\"".formatted(topic),
+                session -> new OffsetLister(session, topic).findOffsets(timestampsMillis));
+    }
+
+    @Override
     public CompletableFuture<Void> deleteRecords(LogPartition partition, long offset) {
         var request =
                 Map.of(new TopicPartition(partition.topic(), partition.index()), RecordsToDelete.beforeOffset(offset));

@@ -92,6 +92,21 @@ class KafkaLogServiceTest {
                 .isEqualTo(timestampType.equals("LogAppendTime"));
     }
 
+    @Test
+    void findsTheFirstOffsetOfEachPartitionAtATimestamp() {
+        log.createTopic("timestamps", 3, Map.of("retention.ms", "-1")).join();
+        try (var producer = cluster.openStockProducer(Map.of())) {
+            for (long timestampMillis : new long[] {10, 30, 20, 40}) {
+                for (int partition = 0; partition < 3; partition++) {
+                    var _ = producer.send(
+                            new ProducerRecord<>("timestamps", partition, timestampMillis, "key", "value"));
+                }
+            }
+        }
+        assertThat(log.findOffsets("timestamps", List.of(-1L, 20L, 41L)).join())
+                .containsExactly(0L, 1L, Long.MAX_VALUE);
+    }
+
     @ParameterizedTest
     @CsvSource({"delete,false", "compact,true", "'delete,compact',true"})
     void describesCompaction(String cleanupPolicy, boolean expected) {

@@ -86,6 +86,8 @@ public record Catalog(
                 case PlanEntry entry -> newPlans.put(entry.dataflowId(), entry);
                 case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
+                case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
+                    newStreams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
                 case CatalogChange.SetTiming(String table, StreamTiming timing) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
                 case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->

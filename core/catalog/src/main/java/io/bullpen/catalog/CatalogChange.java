@@ -15,6 +15,7 @@ public sealed interface CatalogChange
                 SourceGap,
                 CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
+                CatalogChange.AddArrivalBounds,
                 CatalogChange.SetTiming,
                 CatalogChange.AddMark,
                 CatalogChange.ChangeDataflow,
@@ -28,6 +29,11 @@ public sealed interface CatalogChange
     @Stored("AdvanceWatermarks")
     record AdvanceWatermarks(
             @Stored("table") String table, @Stored("points") List<SourcePoint> points) implements CatalogChange {}
+
+    /** Adds to {@link StreamEntry#arrivalBounds}, or replaces the bounds with the same first offsets. */
+    @Stored("AddArrivalBounds")
+    record AddArrivalBounds(
+            @Stored("table") String table, @Stored("bounds") List<ArrivalBound> bounds) implements CatalogChange {}
 
     /** Replaces {@link StreamEntry#timing}. */
     @Stored("SetTiming")

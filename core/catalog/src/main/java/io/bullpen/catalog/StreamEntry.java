@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param advances watermarks raised without data, including those with which new partitions joined; one per offset
  * @param committedSideOutputs by partition, the offsets whose side outputs were committed by removed dataflows
  * @param marks where reading can begin with a known watermark
+ * @param arrivalBounds ordered by partition and offset
  */
 @Stored("StreamEntry")
 public record StreamEntry(
@@ -26,7 +28,8 @@ public record StreamEntry(
         @Stored("partitionCount") int partitionCount,
         @Stored("advances") List<SourcePoint> advances,
         @Stored("committedSideOutputs") Map<Integer, List<OffsetRange>> committedSideOutputs,
-        @Stored("marks") List<ReplayMark> marks)
+        @Stored("marks") List<ReplayMark> marks,
+        @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> arrivalBounds)
         implements CatalogChange {
 
     /** Creates an entry with the default timing and without marks. */
@@ -36,7 +39,15 @@ public record StreamEntry(
             int partitionCount,
             List<SourcePoint> advances,
             Map<Integer, List<OffsetRange>> committedSideOutputs) {
-        this(table, StreamTiming.DEFAULT, topicId, partitionCount, advances, committedSideOutputs, List.of());
+        this(
+                table,
+                StreamTiming.DEFAULT,
+                topicId,
+                partitionCount,
+                advances,
+                committedSideOutputs,
+                List.of(),
+                List.of());
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -55,15 +66,40 @@ public record StreamEntry(
     }
 
     public StreamEntry withTable(StreamTable newTable) {
-        return new StreamEntry(newTable, timing, topicId, partitionCount, advances, committedSideOutputs, marks);
+        return new StreamEntry(
+                newTable, timing, topicId, partitionCount, advances, committedSideOutputs, marks, arrivalBounds);
+    }
+
+    public ArrivalBounds getArrivalBounds(int partition) {
+        return new ArrivalBounds(arrivalBounds.stream()
+                .filter(bound -> bound.partition() == partition)
+                .toList());
+    }
+
+    /** Returns the part of each partition's {@code retained} offsets for which no arrival bound has been removed. */
+    public List<OffsetRange> listReplayableOffsets(List<OffsetRange> retained) {
+        return IntStream.range(0, retained.size())
+                .mapToObj(partition -> {
+                    OffsetRange range = retained.get(partition);
+                    long firstOffset = getArrivalBounds(partition).findFirstReplayableOffset();
+                    return new OffsetRange(Math.clamp(firstOffset, range.start(), range.end()), range.end());
+                })
+                .toList();
+    }
+
+    StreamEntry withArrivalBounds(List<ArrivalBound> added) {
+        List<ArrivalBound> all = ArrivalBounds.mergeBounds(arrivalBounds, added);
+        return new StreamEntry(table, timing, topicId, partitionCount, advances, committedSideOutputs, marks, all);
     }
 
     public StreamEntry withTiming(StreamTiming newTiming) {
-        return new StreamEntry(table, newTiming, topicId, partitionCount, advances, committedSideOutputs, marks);
+        return new StreamEntry(
+                table, newTiming, topicId, partitionCount, advances, committedSideOutputs, marks, arrivalBounds);
     }
 
     StreamEntry withPartitionCount(int newPartitionCount) {
-        return new StreamEntry(table, timing, topicId, newPartitionCount, advances, committedSideOutputs, marks);
+        return new StreamEntry(
+                table, timing, topicId, newPartitionCount, advances, committedSideOutputs, marks, arrivalBounds);
     }
 
     /** Returns this entry with the side outputs that the stopped dataflow {@code removed} has committed. */
@@ -89,14 +125,14 @@ public record StreamEntry(
                 (earlier, added) -> Stream.concat(earlier.stream(), added.stream())
                         .distinct()
                         .toList()));
-        return new StreamEntry(table, timing, topicId, partitionCount, advances, merged, marks);
+        return new StreamEntry(table, timing, topicId, partitionCount, advances, merged, marks, arrivalBounds);
     }
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points) {
         List<SourcePoint> all =
                 StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
-        return new StreamEntry(table, timing, topicId, partitionCount, all, committedSideOutputs, marks);
+        return new StreamEntry(table, timing, topicId, partitionCount, all, committedSideOutputs, marks, arrivalBounds);
     }
 
     /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
@@ -111,6 +147,10 @@ public record StreamEntry(
                 .orElse(advances);
         List<SourcePoint> newAdvances = StreamHistory.retainHighest(
                 collapsed.stream(), point -> point.offset() < startOffsets.get(point.partition()) ? 0 : point.offset());
-        return new StreamEntry(table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks);
+        List<ArrivalBound> retainedBounds = arrivalBounds.stream()
+                .filter(bound -> bound.offsets().end() > startOffsets.get(bound.partition()))
+                .toList();
+        return new StreamEntry(
+                table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks, retainedBounds);
     }
 }

@@ -21,6 +21,8 @@ import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.binder.QueryTranslator;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -33,12 +35,15 @@ final class SelectCommands {
 
     private final ClusterControl control;
     private final LogService log;
+    private final InstantSource clock;
     private final ReadBudget budget;
     private final Consumer<String> notices;
 
-    SelectCommands(ClusterControl control, LogService log, ReadBudget budget, Consumer<String> notices) {
+    SelectCommands(
+            ClusterControl control, LogService log, InstantSource clock, ReadBudget budget, Consumer<String> notices) {
         this.control = control;
         this.log = log;
+        this.clock = clock;
         this.budget = budget;
         this.notices = notices;
     }
@@ -101,6 +106,13 @@ final class SelectCommands {
         return budget.openCursor(
                 QueryPreview.MAX_MEBIBYTES,
                 () -> new OrderedRows(
-                        query, new QueryPreview(log, catalog, query.plan(), QueryPreview.MAX_RECORD_COUNT, notices)));
+                        query,
+                        new QueryPreview(
+                                log,
+                                catalog,
+                                query.plan(),
+                                QueryPreview.MAX_RECORD_COUNT,
+                                Instant.EPOCH.until(clock.instant()).toNanos(),
+                                notices)));
     }
 }

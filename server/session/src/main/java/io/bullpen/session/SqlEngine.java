@@ -18,6 +18,7 @@ public final class SqlEngine implements SqlService {
     private final Namespace namespace;
     private final CatalogEditor editor;
     private final LogService log;
+    private final InstantSource clock;
     private final boolean authenticated;
     private final ReadBudget readBudget =
             new ReadBudget((int) (Runtime.getRuntime().maxMemory() >> 20) / 2);
@@ -33,6 +34,7 @@ public final class SqlEngine implements SqlService {
         this.authenticated = authenticated;
         this.control = control;
         this.log = log;
+        this.clock = clock;
         this.namespace = namespace;
         this.editor = new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread);
     }
@@ -50,7 +52,8 @@ public final class SqlEngine implements SqlService {
         return new ClientSession(
                 control,
                 settings,
-                new ReadCommands(control, namespace, settings, new SelectCommands(control, log, readBudget, notices)),
+                new ReadCommands(
+                        control, namespace, settings, new SelectCommands(control, log, clock, readBudget, notices)),
                 new WriteCommands(control, editor, sessionUser, notices),
                 new PlanningCommands(control, editor.getSampler()),
                 notices);

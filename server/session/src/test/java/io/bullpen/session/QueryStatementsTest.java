@@ -220,6 +220,34 @@ CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM t
         assertThat(getDataflow("q").startPoints()).contains(new SourcePoint(0, 2_001, toNanos(-60_200)));
     }
 
+    /** With 4,096 partitions, even the extended scan reads only 1,024 records of each. */
+    @Test
+    void latestStartsBeforeAFutureRowThatPrecedesTheScannedRecords() throws Exception {
+        topics.ensureTopic("trades", 4096);
+        appendTrade(0, 0);
+        simulator.runFor(120_000);
+        appendTrade(0, 170_000);
+        for (int index = 0; index < 2_000; index++) {
+            appendTrade(0, simulator.getElapsedMillis());
+            simulator.runFor(1);
+        }
+
+        assertThat(createQuery("q", "latest").startNanos()).isBetween(toNanos(122_000), toNanos(170_000));
+        assertThat(getDataflow("q").startPoints()).contains(new SourcePoint(0, 1, toNanos(-200)));
+    }
+
+    @Test
+    void latestStartsBeforeTheRowThatMakesAllScannedRecordsLate() throws Exception {
+        topics.ensureTopic("trades", 4096);
+        appendTrade(0, -60_000);
+        for (int index = 0; index < 2_000; index++) {
+            appendTrade(0, -90_000);
+        }
+
+        createQuery("q", "latest");
+        assertThat(getDataflow("q").startPoints()).contains(new SourcePoint(0, 0, Long.MIN_VALUE));
+    }
+
     @Test
     void validatesLimitsAndResumeOptions() throws Exception {
         execute(

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.sql.SqlText;
@@ -15,6 +17,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,7 +191,7 @@ class ReadStatementsTest extends SessionFixture {
         }
         var query = QueryTranslator.translateSelect(
                 new SqlText(COUNTS.replace("'1'", "'0.5'"), 0), CommittedRows.listRelations(control.catalog));
-        try (var preview = new QueryPreview(log, control.catalog, query.plan(), 2_000, notices::add)) {
+        try (var preview = new QueryPreview(log, control.catalog, query.plan(), 2_000, toNanos(0), notices::add)) {
             assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));
         }
         assertThat(notices.getLast()).contains("omits windows that begin earlier");
@@ -223,6 +226,24 @@ class ReadStatementsTest extends SessionFixture {
             appendResults(1, 2);
             assertThatThrownBy(rows.cursor()::readBatch).hasMessageContaining("was dropped");
         }
+    }
+
+    @Test
+    void previewsWithoutARecordThatAnAdvanceMakesLate() throws InterruptedException {
+        appendTrade(0, -5000);
+        execute("ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2027-01-07 23:59:58'");
+        appendTrade(0, -3000);
+        assertThat(queryRows(COUNTS + " LIMIT 10")).containsExactly("2027-01-07 23:59:55|1");
+    }
+
+    @Test
+    void previewsWithoutTheRecordOfAFastClock() throws InterruptedException {
+        topics.useCreateTime("trades");
+        long fastMillis = simulator.getEpochMillis() + 3_000_000;
+        ByteSlice trade = ByteSlice.ofUtf8("{\"symbol\":\"A\",\"ts\":%d}".formatted(fastMillis));
+        topics.appendRecord(new LogPartition("trades", 0), fastMillis, null, trade, Map.of());
+        appendTrade(0, -5000);
+        assertThat(queryRows(COUNTS + " LIMIT 10")).containsExactly("2027-01-07 23:59:55|1");
     }
 
     @Test

@@ -32,11 +32,13 @@ public final class SimulatedLog {
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<String, Producer> producers = new HashMap<>();
     private final Map<String, Long> retentionMillisByTopic = new HashMap<>();
+    private final Set<String> createTimeTopics = new HashSet<>();
     private final Set<String> readOnlyTopics = new HashSet<>();
     private List<String> missingSafeguards = List.of();
     private int maxMarkerDelayMillis = 20;
     private double failureProbability;
     private long nextId;
+    private long suspendedUntilMillis;
 
     private record Topic(String id, List<SimulatedPartition> partitions, boolean compacted) {}
 
@@ -100,7 +102,29 @@ public final class SimulatedLog {
             long timestampMillis,
             @Nullable ByteSlice key,
             @Nullable ByteSlice value) {
-        getPartition(partition).setEntry(offset, new SimulatedPartition.Entry(timestampMillis, key, value, Map.of()));
+        getPartition(partition)
+                .setEntry(
+                        offset,
+                        new SimulatedPartition.Entry(timestampMillis, /* logAppendTime= */ true, key, value, Map.of()));
+    }
+
+    /** Makes a topic keep the timestamps of its producers, as {@code message.timestamp.type=CreateTime} does. */
+    public void useCreateTime(String name) {
+        createTimeTopics.add(name);
+    }
+
+    /** Delays all requests of clients for a time, as their retries do while a broker restarts. */
+    public void suspendRequests(long durationMillis) {
+        suspendedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Runs {@code request} now, or when requests are no longer suspended. */
+    void serveRequest(Runnable request) {
+        if (simulator.getElapsedMillis() < suspendedUntilMillis) {
+            simulator.schedule(suspendedUntilMillis - simulator.getElapsedMillis(), request);
+        } else {
+            request.run();
+        }
     }
 
     public void deleteTopic(String name) {
@@ -138,8 +162,20 @@ public final class SimulatedLog {
             @Nullable ByteSlice key,
             @Nullable ByteSlice value,
             Map<String, ByteSlice> headers) {
+        appendRecord(partition, simulator.getEpochMillis(), key, value, headers);
+    }
+
+    /** Appends a record of a producer whose clock shows {@code createTimeMillis}. */
+    public void appendRecord(
+            LogPartition partition,
+            long createTimeMillis,
+            @Nullable ByteSlice key,
+            @Nullable ByteSlice value,
+            Map<String, ByteSlice> headers) {
+        boolean logAppendTime = !createTimeTopics.contains(partition.topic());
+        long timestampMillis = logAppendTime ? simulator.getEpochMillis() : createTimeMillis;
         getPartition(partition)
-                .appendEntry(new SimulatedPartition.Entry(simulator.getEpochMillis(), key, value, headers));
+                .appendEntry(new SimulatedPartition.Entry(timestampMillis, logAppendTime, key, value, headers));
     }
 
     /** Appends a value in a transaction of its own, which commits or aborts after {@code durationMillis}. */
@@ -175,7 +211,7 @@ public final class SimulatedLog {
                 .map(topic -> new TopicDescription(
                         topic.id(),
                         topic.partitions().size(),
-                        /* logAppendTime= */ true,
+                        !createTimeTopics.contains(name),
                         topic.compacted(),
                         retentionMillisByTopic.getOrDefault(name, -1L),
                         missingSafeguards));

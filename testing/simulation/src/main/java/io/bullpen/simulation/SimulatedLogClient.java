@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** One process's connection to a {@link SimulatedLog}. Each request and each response takes a random time. */
 final class SimulatedLogClient implements LogService {
@@ -51,6 +52,13 @@ final class SimulatedLogClient implements LogService {
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return sendRequest(() -> log.getPartitions(topic).stream()
                 .map(SimulatedPartition::getOffsets)
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
+        return sendRequest(() -> IntStream.range(0, timestampsMillis.size())
+                .mapToObj(index -> log.getPartitions(topic).get(index).findOffset(timestampsMillis.get(index)))
                 .toList());
     }
 
@@ -98,15 +106,17 @@ final class SimulatedLogClient implements LogService {
         CompletableFuture<T> response = new CompletableFuture<>();
         process.scheduleAt(
                 simulator.drawTimeMicros(1),
-                () -> simulator.scheduleAt(simulator.drawTimeMicros(MAX_DELAY_MILLIS), () -> {
-                    long responseMicros = simulator.drawTimeMicros(MAX_DELAY_MILLIS);
-                    try {
-                        T result = executeRequest(request);
-                        process.scheduleAt(responseMicros, () -> response.complete(result));
-                    } catch (LogException failure) {
-                        process.scheduleAt(responseMicros, () -> response.completeExceptionally(failure));
-                    }
-                }));
+                () -> simulator.scheduleAt(
+                        simulator.drawTimeMicros(MAX_DELAY_MILLIS),
+                        () -> log.serveRequest(() -> {
+                            long responseMicros = simulator.drawTimeMicros(MAX_DELAY_MILLIS);
+                            try {
+                                T result = executeRequest(request);
+                                process.scheduleAt(responseMicros, () -> response.complete(result));
+                            } catch (LogException failure) {
+                                process.scheduleAt(responseMicros, () -> response.completeExceptionally(failure));
+                            }
+                        })));
         return response;
     }
 

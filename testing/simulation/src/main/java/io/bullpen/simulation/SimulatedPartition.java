@@ -28,6 +28,7 @@ final class SimulatedPartition {
 
     record Entry(
             long timestampMillis,
+            boolean logAppendTime,
             @Nullable ByteSlice key,
             @Nullable ByteSlice value,
             Map<String, ByteSlice> headers) {}
@@ -58,7 +59,8 @@ final class SimulatedPartition {
             offsetsByOpenTransaction
                     .computeIfAbsent(transactionId, _ -> new ArrayList<>())
                     .add(entries.size());
-            entries.add(new Entry(timestampMillis, readField(body), readField(body), Map.of()));
+            entries.add(
+                    new Entry(timestampMillis, /* logAppendTime= */ true, readField(body), readField(body), Map.of()));
         }
     }
 
@@ -99,6 +101,16 @@ final class SimulatedPartition {
                 .filter(start -> start > offset)
                 .mapToInt(start -> (int) (start - offset))
                 .reduce(Integer.MAX_VALUE, Math::min);
+    }
+
+    long findOffset(long timestampMillis) {
+        for (int offset = startOffset; offset < entries.size(); offset++) {
+            Entry entry = entries.get(offset);
+            if (entry != null && entry.timestampMillis() >= timestampMillis) {
+                return offset;
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     int getLastStableOffset() {
@@ -149,6 +161,11 @@ final class SimulatedPartition {
         @Override
         public long getTimestampMillis() {
             return getEntry().timestampMillis();
+        }
+
+        @Override
+        public boolean hasLogAppendTime() {
+            return getEntry().logAppendTime();
         }
 
         @Override

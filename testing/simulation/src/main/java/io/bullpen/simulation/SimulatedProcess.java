@@ -13,6 +13,7 @@ public final class SimulatedProcess {
     private final List<Runnable> suspendedActions = new ArrayList<>();
     private boolean alive = true;
     private int pauseCount;
+    private long clockErrorMillis;
     private String delayedPrefix = "";
     private long delayedUntilMillis;
     private String delayedWriterPrefix = "";
@@ -29,6 +30,11 @@ public final class SimulatedProcess {
 
     public boolean isAlive() {
         return alive;
+    }
+
+    /** Sets how far this process's wall clock is ahead of the true time. */
+    public void setClockErrorMillis(long clockErrorMillis) {
+        this.clockErrorMillis = clockErrorMillis;
     }
 
     public void kill() {
@@ -98,7 +104,7 @@ public final class SimulatedProcess {
 
         @Override
         public long getEpochMillis() {
-            return simulator.getEpochMillis();
+            return simulator.getEpochMillis() + clockErrorMillis;
         }
 
         @Override

@@ -49,6 +49,11 @@ public final class BatchCursor implements RecordCursor {
     }
 
     @Override
+    public boolean hasLogAppendTime() {
+        return logAppendTime;
+    }
+
+    @Override
     public byte[] getValueArray() {
         return records.array;
     }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -25,21 +26,12 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 public record OffsetLister(BrokerSession session, String topic) {
     /** Runs on the session's thread. */
     public List<OffsetRange> listRanges() {
-        return session.callWithRetries(() -> {
-            List<LogPartition> partitions = session.getMetadata().loadPartitions(topic);
-            if (partitions.isEmpty()) {
-                throw new LogException(
-                        LogException.Reason.DATA_MISSING, "topic \"%s\" does not exist".formatted(topic), null);
-            }
-            return listConfirmedRanges(session, partitions);
-        });
+        return session.callWithRetries(() -> listConfirmedRanges(session, loadPartitions()));
     }
 
     /** Makes one attempt to list the offsets of the loaded {@code partitions}, in their order. */
     public static List<OffsetRange> listConfirmedRanges(BrokerSession session, List<LogPartition> partitions) {
-        if (!session.getMetadata().tryConfirmLeaders(partitions)) {
-            throw new NotEnoughReplicasException("fewer than half of the replicas answer");
-        }
+        confirmLeaders(session, partitions);
         // The ends are listed last, so that none is below its start.
         var starts = listOffsets(session, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
         var ends = listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
@@ -49,8 +41,44 @@ public record OffsetLister(BrokerSession session, String topic) {
                 .toList();
     }
 
+    /** Implements {@link io.bullpen.environment.log.LogService#findOffsets} on the session's thread. */
+    public List<Long> findOffsets(List<Long> timestampsMillis) {
+        return session.callWithRetries(() -> {
+            List<LogPartition> partitions =
+                    loadPartitions().stream().limit(timestampsMillis.size()).toList();
+            confirmLeaders(session, partitions);
+            // Negative timestamps have special meanings in the request.
+            var offsets =
+                    listOffsets(session, partitions, partition -> Math.max(0, timestampsMillis.get(partition.index())));
+            return partitions.stream()
+                    .map(partition -> Objects.requireNonNull(offsets.get(partition)))
+                    .map(offset -> offset == ListOffsetsResponse.UNKNOWN_OFFSET ? Long.MAX_VALUE : offset)
+                    .toList();
+        });
+    }
+
+    private List<LogPartition> loadPartitions() {
+        List<LogPartition> partitions = session.getMetadata().loadPartitions(topic);
+        if (partitions.isEmpty()) {
+            throw new LogException(
+                    LogException.Reason.DATA_MISSING, "topic \"%s\" does not exist".formatted(topic), null);
+        }
+        return partitions;
+    }
+
+    private static void confirmLeaders(BrokerSession session, List<LogPartition> partitions) {
+        if (!session.getMetadata().tryConfirmLeaders(partitions)) {
+            throw new NotEnoughReplicasException("fewer than half of the replicas answer");
+        }
+    }
+
     /** Asks the loaded leaders of {@code partitions}, all at once, for the offsets at {@code timestamp}. */
     static Map<LogPartition, Long> listOffsets(BrokerSession session, List<LogPartition> partitions, long timestamp) {
+        return listOffsets(session, partitions, _ -> timestamp);
+    }
+
+    private static Map<LogPartition, Long> listOffsets(
+            BrokerSession session, List<LogPartition> partitions, ToLongFunction<LogPartition> timestamps) {
         Map<Node, Map<String, ListOffsetsTopic>> requests = new LinkedHashMap<>();
         for (LogPartition partition : partitions) {
             PartitionLeader leader = session.getMetadata().getLeader(partition);
@@ -60,7 +88,7 @@ public record OffsetLister(BrokerSession session, String topic) {
                     .add(new ListOffsetsPartition()
                             .setPartitionIndex(partition.index())
                             .setCurrentLeaderEpoch(leader.epoch())
-                            .setTimestamp(timestamp));
+                            .setTimestamp(timestamps.applyAsLong(partition)));
         }
         List<BrokerCall> calls = new ArrayList<>();
         requests.forEach((broker, topics) -> calls.add(new BrokerCall(

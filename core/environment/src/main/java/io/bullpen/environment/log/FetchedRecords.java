@@ -7,4 +7,9 @@ package io.bullpen.environment.log;
  * @param endOffset the partition's high watermark, which includes open transactions
  * @param lastLeaderEpoch the {@link ReadPosition#leaderEpoch} at {@code nextOffset}, if that is above the requested offset
  */
-public record FetchedRecords(RecordCursor records, long nextOffset, long endOffset, int lastLeaderEpoch) {}
+public record FetchedRecords(RecordCursor records, long nextOffset, long endOffset, int lastLeaderEpoch) {
+    /** Describes the part of this fetch below {@code offset}. */
+    public FetchedRecords truncateAt(long offset) {
+        return new FetchedRecords(records, offset, endOffset, lastLeaderEpoch);
+    }
+}

@@ -21,6 +21,12 @@ public interface LogService extends AutoCloseable {
     /** Returns the offsets of each partition of {@code topic}, by partition index. */
     CompletableFuture<List<OffsetRange>> listOffsets(String topic);
 
+    /**
+     * Returns the first offset of each partition whose timestamp is at least the partition's entry of {@code
+     * timestampsMillis}, or {@code Long.MAX_VALUE} if it has none. Timestamps need not increase with the offset.
+     */
+    CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis);
+
     /** Deletes the records below {@code offset}. */
     CompletableFuture<Void> deleteRecords(LogPartition partition, long offset);
 

@@ -16,6 +16,11 @@ public interface RecordCursor {
 
     long getTimestampMillis();
 
+    /** Returns true if the timestamp is known to be the broker's, and not the producer's. */
+    default boolean hasLogAppendTime() {
+        return false;
+    }
+
     /** Returns the array that holds the value. */
     byte[] getValueArray();
 

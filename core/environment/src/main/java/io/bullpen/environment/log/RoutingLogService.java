@@ -32,6 +32,11 @@ public final class RoutingLogService implements LogService {
         return routeCall(topic, LogService::listOffsets);
     }
 
+    @Override
+    public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
+        return routeCall(topic, (log, name) -> log.findOffsets(name, timestampsMillis));
+    }
+
     /** Returns a reader. A fetch that reads a remote topic must read no other topic. */
     @Override
     public LogReader openReader() {

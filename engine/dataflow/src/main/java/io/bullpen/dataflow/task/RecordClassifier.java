@@ -31,10 +31,13 @@ public final class RecordClassifier {
     private long timeCapNanos = Long.MAX_VALUE;
     private String detail = "";
 
-    /** What a record is. The last three kinds are rejected. */
+    /** What a record is. Only {@link PartitionWatermark} finds it late or undecided. The last three kinds are rejected. */
     public enum Kind {
         ROW,
         HEARTBEAT,
+        LATE,
+        /** It is too far ahead of the local clock, and the catalog has no arrival bound for it yet. */
+        UNDECIDED,
         INVALID_RECORD,
         WRONG_PARTITION,
         FUTURE_TIMESTAMP;
@@ -135,7 +138,7 @@ public final class RecordClassifier {
         }
         long logNanos =
                 Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
-        if (timeNanos > logNanos && timeNanos - logNanos > maxFutureSkewNanos) {
+        if (timeNanos > logNanos && timeNanos - maxFutureSkewNanos > logNanos) {
             return rejectRecord(
                     Kind.FUTURE_TIMESTAMP,
                     "the time is more than 'max-future-skew' after the record's timestamp "
@@ -145,7 +148,7 @@ public final class RecordClassifier {
         return kind;
     }
 
-    private Kind rejectRecord(Kind kind, String problem) {
+    Kind rejectRecord(Kind kind, String problem) {
         detail = problem;
         return kind;
     }

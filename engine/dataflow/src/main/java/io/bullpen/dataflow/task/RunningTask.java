@@ -88,6 +88,10 @@ final class RunningTask {
         return sequencer == null ? Long.MIN_VALUE : sequencer.holdSteps(version);
     }
 
+    List<TaskStatus.PartitionStatus> samplePartitions() {
+        return reader.sampleStatus();
+    }
+
     void requestCheckpoint() {
         Objects.requireNonNull(sequencer).requestCheckpoint();
     }

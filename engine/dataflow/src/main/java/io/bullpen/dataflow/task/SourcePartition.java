@@ -1,43 +1,40 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 
 /** The read offset and the watermark of one source partition. */
 final class SourcePartition {
     private final int index;
-    private final Queue<SourcePoint> pendingAdvances =
-            new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
+    private final PartitionWatermark watermark;
     /** The fetches that may hold unreleased rows, oldest first. */
     private final Deque<Segment> segments = new ArrayDeque<>();
 
-    private long nextAdvanceOffset = Long.MAX_VALUE;
     private long nextOffset;
     private int lastLeaderEpoch = ReadPosition.UNKNOWN_EPOCH;
     private long endOffset;
-    private long watermarkNanos;
+    private boolean awaitingBound;
     private RecordCounts counts;
     private long reportedWatermarkNanos;
     private long advancedMillis;
 
     private record Segment(SourcePoint start, long maxTimeNanos) {}
 
-    SourcePartition(SourcePoint start, long nowMillis) {
+    SourcePartition(StreamTable table, SourcePoint start, long nowMillis) {
         index = start.partition();
         nextOffset = start.offset();
         endOffset = start.offset();
-        watermarkNanos = start.watermarkNanos();
+        watermark = new PartitionWatermark(table, index, start.watermarkNanos());
         counts = start.counts();
-        reportedWatermarkNanos = watermarkNanos;
+        reportedWatermarkNanos = start.watermarkNanos();
         advancedMillis = nowMillis;
     }
 
@@ -46,12 +43,21 @@ final class SourcePartition {
     }
 
     long getWatermarkNanos() {
-        return watermarkNanos;
+        return watermark.getNanos();
+    }
+
+    PartitionWatermark getWatermark() {
+        return watermark;
+    }
+
+    /** Returns true if the next record cannot be classified until the catalog has an arrival bound for it. */
+    boolean isAwaitingBound() {
+        return awaitingBound;
     }
 
     /** Returns the next offset to read, with the watermark and the counts before it. */
     SourcePoint getPoint() {
-        return new SourcePoint(index, nextOffset, watermarkNanos, counts);
+        return new SourcePoint(index, nextOffset, watermark.getNanos(), counts);
     }
 
     ReadPosition getReadPosition() {
@@ -62,30 +68,14 @@ final class SourcePartition {
         counts = counts.plus(fetchedCounts);
     }
 
-    void raiseWatermark(long newWatermarkNanos) {
-        watermarkNanos = Math.max(watermarkNanos, newWatermarkNanos);
+    void onCatalog(Catalog catalog) {
+        watermark.setCatalog(catalog);
+        watermark.applyAdvances(nextOffset);
+        awaitingBound = awaitingBound && !watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos());
     }
 
-    /** Takes the recorded advances of all partitions. Applying one again has no effect. */
-    void setAdvances(List<SourcePoint> advances) {
-        pendingAdvances.clear();
-        advances.stream().filter(advance -> advance.partition() == index).forEach(pendingAdvances::add);
-        updateNextAdvanceOffset();
-        applyAdvances(nextOffset);
-    }
-
-    /** Applies the recorded advances that precede the record at {@code offset}. */
-    void applyAdvances(long offset) {
-        while (nextAdvanceOffset <= offset) {
-            raiseWatermark(pendingAdvances.remove().watermarkNanos());
-            updateNextAdvanceOffset();
-        }
-    }
-
-    private void updateNextAdvanceOffset() {
-        nextAdvanceOffset = pendingAdvances.isEmpty()
-                ? Long.MAX_VALUE
-                : pendingAdvances.element().offset();
+    void awaitBound() {
+        awaitingBound = true;
     }
 
     /** Records a fetch that began at {@code start} and whose accepted rows have at most {@code maxTimeNanos}. */
@@ -99,7 +89,7 @@ final class SourcePartition {
             lastLeaderEpoch = fetched.lastLeaderEpoch();
         }
         endOffset = Math.max(nextOffset, fetched.endOffset());
-        applyAdvances(nextOffset);
+        watermark.applyAdvances(nextOffset);
     }
 
     /** Returns a point no later than the first accepted row at or above {@code released}. */
@@ -110,11 +100,19 @@ final class SourcePartition {
         return segments.isEmpty() ? getPoint() : segments.getFirst().start();
     }
 
-    TaskStatus.PartitionStatus sampleStatus(long nowMillis) {
+    TaskStatus.PartitionStatus sampleStatus(Scheduler clock) {
+        long nowMillis = clock.getElapsedMillis();
+        long watermarkNanos = watermark.getNanos();
         if (watermarkNanos > reportedWatermarkNanos) {
             reportedWatermarkNanos = watermarkNanos;
             advancedMillis = nowMillis;
         }
-        return new TaskStatus.PartitionStatus(index, nextOffset, endOffset, watermarkNanos, nowMillis - advancedMillis);
+        return new TaskStatus.PartitionStatus(
+                index,
+                nextOffset,
+                endOffset,
+                watermarkNanos,
+                nowMillis - advancedMillis,
+                awaitingBound ? watermark.getArrivalCheck().createRequest(clock.getEpochNanos()) : null);
     }
 }

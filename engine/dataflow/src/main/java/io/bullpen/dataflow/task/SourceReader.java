@@ -37,7 +37,7 @@ final class SourceReader {
     private final RowBuffer buffer;
     private final RowSampler sampler;
     private @Nullable LogReader reader;
-    private List<SourcePoint> knownAdvances = List.of();
+
     private long catalogVersion;
     private long heldVersion = -1;
     private long maxFetchedTimeNanos;
@@ -71,7 +71,8 @@ final class SourceReader {
             if (stream.getReaderTask(index, context.getTaskCount())
                     == context.id().index()) {
                 SourcePoint start = replayPoints.getOrDefault(index, new SourcePoint(index, 0, Long.MIN_VALUE));
-                partitions.add(new SourcePartition(start, context.scope().getElapsedMillis()));
+                partitions.add(new SourcePartition(
+                        stream.table(), start, context.scope().getElapsedMillis()));
             }
         }
     }
@@ -82,11 +83,7 @@ final class SourceReader {
 
     void onCatalog(Catalog catalog) {
         catalogVersion = catalog.version();
-        List<SourcePoint> advances = catalog.getStream(stream.table().name()).advances();
-        if (!advances.equals(knownAdvances)) {
-            partitions.forEach(partition -> partition.setAdvances(advances));
-            knownAdvances = advances;
-        }
+        partitions.forEach(partition -> partition.onCatalog(catalog));
         Runnable released = heldFetch;
         if (released != null && catalogVersion > heldVersion) {
             heldFetch = null;
@@ -116,9 +113,9 @@ final class SourceReader {
     }
 
     List<TaskStatus.PartitionStatus> sampleStatus() {
-        long nowMillis = context.scope().getElapsedMillis();
+
         return partitions.stream()
-                .map(partition -> partition.sampleStatus(nowMillis))
+                .map(partition -> partition.sampleStatus(context.scope()))
                 .toList();
     }
 
@@ -129,7 +126,7 @@ final class SourceReader {
         }
         long horizonNanos = buffer.findHorizonNanos();
         List<SourcePartition> selected = partitions.stream()
-                .filter(partition -> partition.getWatermarkNanos() <= horizonNanos)
+                .filter(partition -> partition.getWatermarkNanos() <= horizonNanos && !partition.isAwaitingBound())
                 .toList();
         if (selected.isEmpty()) {
             return;
@@ -211,10 +208,10 @@ final class SourceReader {
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched) {
         SourcePoint start = partition.getPoint();
-        boolean newEpoch = truncationGuard.admitFetch(start, fetched);
         maxFetchedTimeNanos = Long.MIN_VALUE;
         RecordCursor record = fetched.records();
-        while (record.advance()) {
+        partition.getWatermark().setClock(context.scope().getEpochNanos());
+        while (!partition.isAwaitingBound() && record.advance()) {
             RowChunk chunk = buffer.getOpenChunk();
             int firstRow = chunk.getRowCount();
             int count = classifier.decodeRecords(record, buffer.getFreeRowCount(), chunk.getColumns(), firstRow);
@@ -222,7 +219,9 @@ final class SourceReader {
             partition.addCounts(counts);
             context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
         }
-        partition.finishFetch(start, maxFetchedTimeNanos, fetched);
+        FetchedRecords consumed = partition.isAwaitingBound() ? fetched.truncateAt(record.getOffset()) : fetched;
+        boolean newEpoch = truncationGuard.admitFetch(start, consumed);
+        partition.finishFetch(start, maxFetchedTimeNanos, consumed);
         sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
         if (newEpoch) {
             int epoch = fetched.lastLeaderEpoch();
@@ -231,30 +230,20 @@ final class SourceReader {
         }
     }
 
-    /** Classifies {@code count} records from the cursor's current one on, and leaves the cursor at the last of them. */
+    /** Classifies {@code count} records from the cursor's current one on, and leaves the cursor at the last of them, or at the first that is undecided. */
     private RecordCounts consumeDecodedRecords(
             SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int count) {
         Position restored = context.getCheckpoint().position();
-        long latenessNanos = stream.table().latenessNanos();
+        PartitionWatermark watermark = partition.getWatermark();
         int acceptedCount = 0;
         int lateCount = 0;
         int rejectedCount = 0;
         int row = firstRow;
         do {
-            partition.applyAdvances(record.getOffset());
-            RecordClassifier.Kind kind = classifier.classifyDecodedRecord(partition.getIndex(), record, columns, row);
+            RecordClassifier.Kind kind = watermark.applyRecord(
+                    classifier.classifyDecodedRecord(partition.getIndex(), record, columns, row), record, classifier);
             long timeNanos = classifier.getTimeNanos();
-            if (kind == RecordClassifier.Kind.HEARTBEAT) {
-                partition.raiseWatermark(Math.min(timeNanos, classifier.getTimeCapNanos() - latenessNanos));
-            } else if (kind != RecordClassifier.Kind.ROW) {
-                sideOutputs.addRejected(partition, record, kind, classifier.getDetail());
-                rejectedCount++;
-            } else if (timeNanos < partition.getWatermarkNanos()) {
-                sideOutputs.addLate(partition, record, timeNanos);
-                lateCount++;
-            } else {
-                long cappedNanos = Math.min(timeNanos, classifier.getTimeCapNanos());
-                partition.raiseWatermark(Math.max(cappedNanos, Long.MIN_VALUE + latenessNanos) - latenessNanos);
+            if (kind == RecordClassifier.Kind.ROW) {
                 long sequence = Position.toSequence(partition.getIndex(), record.getOffset());
                 if (!restored.isAbove(timeNanos, sequence)) {
                     if (sampler.countRow()) {
@@ -264,6 +253,15 @@ final class SourceReader {
                     maxFetchedTimeNanos = Math.max(maxFetchedTimeNanos, timeNanos);
                 }
                 acceptedCount++;
+            } else if (kind == RecordClassifier.Kind.LATE) {
+                sideOutputs.addLate(partition, record, timeNanos);
+                lateCount++;
+            } else if (kind == RecordClassifier.Kind.UNDECIDED) {
+                partition.awaitBound();
+                break;
+            } else if (kind != RecordClassifier.Kind.HEARTBEAT) {
+                sideOutputs.addRejected(partition, record, kind, classifier.getDetail());
+                rejectedCount++;
             }
         } while (++row < firstRow + count && record.advance());
         return new RecordCounts(acceptedCount, lateCount, rejectedCount);

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,10 +93,12 @@ public final class Task {
 
     /**
      * Holds steps, and the reader too if {@code includeReader}, until the catalog is newer than {@code version}. Then
-     * passes the earliest time at which this task allows a cut to {@code acknowledge}.
+     * passes the earliest time at which this task allows a cut, and the partitions that it holds, to {@code acknowledge}.
      */
-    public void hold(long version, boolean includeReader, LongConsumer acknowledge) {
-        postEvent(task -> acknowledge.accept(task.hold(version, includeReader)));
+    public void hold(
+            long version, boolean includeReader, BiConsumer<Long, List<TaskStatus.PartitionStatus>> acknowledge) {
+        postEvent(task -> acknowledge.accept(
+                task.hold(version, includeReader), includeReader ? task.samplePartitions() : List.of()));
     }
 
     /** Makes the sequencer take its next checkpoint within the default interval, even if the table's is longer. */

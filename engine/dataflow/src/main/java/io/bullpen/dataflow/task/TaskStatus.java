@@ -48,9 +48,15 @@ public record TaskStatus(
      * The progress of one source partition.
      *
      * @param stalledMillis the time since its watermark last advanced
+     * @param boundRequest null unless the reader waits for an arrival bound at {@code nextOffset}
      */
     public record PartitionStatus(
-            int partition, long nextOffset, long endOffset, long watermarkNanos, long stalledMillis) {}
+            int partition,
+            long nextOffset,
+            long endOffset,
+            long watermarkNanos,
+            long stalledMillis,
+            @Nullable BoundRequest boundRequest) {}
 
     /** A complete checkpoint, with the time from its cut to its completion. */
     public record CheckpointStatus(

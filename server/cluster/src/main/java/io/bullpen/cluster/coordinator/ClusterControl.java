@@ -3,13 +3,16 @@ package io.bullpen.cluster.coordinator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What statements need from a coordinator. Any thread may call it. Futures fail with a {@code QueryException} if this
@@ -63,8 +66,16 @@ public interface ClusterControl {
         /** The selected dataflows start no step, so that the update can take effect at a cut. */
         record Steps(Predicate<DataflowEntry> selector) implements Hold {}
 
-        /** As {@link Steps} for every dataflow of {@code table}, and their readers consume no record. */
-        record Readers(String table) implements Hold {}
+        /**
+         * As {@link Steps} for every dataflow of {@code table}, and their readers consume no record.
+         *
+         * @param replyListener receives the reply of each task, also in attempts that time out
+         */
+        record Readers(String table, @Nullable Consumer<NodeMessage.HoldReply> replyListener) implements Hold {
+            public Readers(String table) {
+                this(table, null);
+            }
+        }
     }
 
     /** Computes a transaction on the coordinator's thread, so it must be short and must not block. */

@@ -202,6 +202,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
+        new ArrivalRecorder(this, environment.log(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
         new DataflowMerger(this, environment, latency, newTerm).start();
         new QueryLimiter(this, newTerm).start();

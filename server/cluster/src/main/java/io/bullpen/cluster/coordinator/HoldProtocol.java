@@ -13,6 +13,8 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds dataflows at one catalog version. The next catalog transaction ends the hold, whoever writes it, so there is
@@ -27,6 +29,7 @@ final class HoldProtocol {
     private final Scope term;
     private final long catalogVersion;
     private final boolean includeReaders;
+    private final @Nullable Consumer<NodeMessage.HoldReply> replyListener;
     private final Map<TaskId, String> awaitedAddresses = new LinkedHashMap<>();
     private final CompletableFuture<OptionalLong> result = new CompletableFuture<>();
     private long earliestCutNanos = Long.MIN_VALUE;
@@ -37,6 +40,7 @@ final class HoldProtocol {
         this.term = term;
         catalogVersion = catalog.version();
         includeReaders = hold instanceof ClusterControl.Hold.Readers;
+        replyListener = hold instanceof ClusterControl.Hold.Readers readers ? readers.replyListener() : null;
         listGenerations(catalog, hold).forEach((dataflowId, generation) -> {
             // During a replay the sequencer is behind output that is already committed.
             earliestCutNanos = Math.max(earliestCutNanos, generation.recovery().computeEarliestCutNanos());
@@ -71,6 +75,9 @@ final class HoldProtocol {
     void onReply(NodeMessage.HoldReply reply) {
         if (reply.catalogVersion() == catalogVersion && awaitedAddresses.remove(reply.task()) != null) {
             earliestCutNanos = Math.max(earliestCutNanos, reply.earliestCutNanos());
+            if (replyListener != null) {
+                replyListener.accept(reply);
+            }
             completeIfHeld();
         }
     }

@@ -6,7 +6,6 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.dataflow.task.TaskStatus;
-import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
@@ -19,12 +18,19 @@ import java.util.concurrent.CompletableFuture;
 
 /** Implements {@code 'idle-timeout'}: records the watermark advances of each stream's idle partitions. */
 final class IdleMonitor {
-    private static final int POLL_MILLIS = 1000;
+    static final int POLL_MILLIS = 1000;
 
     private final ClusterControl control;
     private final LogService log;
     private final Scope term;
-    private final Map<StreamTable, IdlePartitions> partitionsByTable = new HashMap<>();
+    private final Map<StreamTable, StreamState> statesByTable = new HashMap<>();
+
+    /** A stream has at most one listing and one update in progress, and waits for no other stream. */
+    private final class StreamState {
+        final IdlePartitions partitions = new IdlePartitions(term);
+        CompletableFuture<?> listing = CompletableFuture.allOf();
+        CompletableFuture<?> update = CompletableFuture.allOf();
+    }
 
     IdleMonitor(ClusterControl control, LogService log, Scope term) {
         this.control = control;
@@ -33,21 +39,36 @@ final class IdleMonitor {
     }
 
     void start() {
-        term.repeatWithDelay(POLL_MILLIS, () -> {
+        term.schedulePeriodically(POLL_MILLIS, () -> {
             List<StreamEntry> streams = control.getCatalog().streams().values().stream()
                     .filter(stream -> stream.timing().idleTimeoutNanos() != null)
                     .toList();
-            partitionsByTable
+            statesByTable
                     .keySet()
                     .retainAll(streams.stream().map(StreamEntry::table).toList());
-            return Futures.collectAll(streams.stream()
-                    .map(stream -> log.listOffsets(stream.table().topic())
-                            .thenComposeAsync(offsets -> checkStream(stream, offsets), term))
-                    .toList());
+            streams.forEach(stream ->
+                    pollStream(stream, statesByTable.computeIfAbsent(stream.table(), _ -> new StreamState())));
         });
     }
 
-    private CompletableFuture<Catalog> checkStream(StreamEntry stream, List<OffsetRange> offsets) {
+    private void pollStream(StreamEntry stream, StreamState state) {
+        if (state.listing.isDone()) {
+            CompletableFuture<List<OffsetRange>> listing =
+                    log.listOffsets(stream.table().topic());
+            state.listing = listing;
+            term.whenDone(
+                    listing,
+                    offsets -> {
+                        if (state.update.isDone()) {
+                            state.update = checkStream(stream, state.partitions, offsets);
+                        }
+                    },
+                    _ -> state.partitions.restartTimeouts());
+        }
+    }
+
+    private CompletableFuture<Catalog> checkStream(
+            StreamEntry stream, IdlePartitions partitions, List<OffsetRange> offsets) {
         StreamTable table = stream.table();
         List<Integer> dataflowIds = new ArrayList<>();
         List<TaskStatus.PartitionStatus> reports = new ArrayList<>();
@@ -57,9 +78,7 @@ final class IdleMonitor {
                 control.getStatus().listTasks(dataflow).forEach(task -> reports.addAll(task.partitions()));
             }
         }
-        List<SourcePoint> advances = partitionsByTable
-                .computeIfAbsent(table, _ -> new IdlePartitions(term))
-                .computeAdvances(stream, offsets, reports);
+        List<SourcePoint> advances = partitions.computeAdvances(stream, offsets, reports);
         if (advances.isEmpty()) {
             return CompletableFuture.completedFuture(control.getCatalog());
         }

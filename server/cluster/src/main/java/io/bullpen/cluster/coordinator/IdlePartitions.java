@@ -15,19 +15,23 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Decides which partitions of one stream are idle, and how far their watermarks advance. A partition is idle if its
- * end offset in the log has not changed for the timeout, and a reader has reached that offset.
+ * Decides which partitions of one stream are idle, and how far their watermarks advance. A partition is idle if,
+ * for the whole timeout, the log has answered with the same end offset and a reader has been at that offset.
  */
 final class IdlePartitions {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
-    /** The catalog is never truncated, so the advances of an idle stream are this fraction of its idle time apart. */
+    /** Each advance is a catalog transaction, so the advances of an idle stream are this fraction of its idle time apart. */
     private static final int IDLE_TIME_PER_INTERVAL = 20;
 
     private static final int MAX_INTERVAL_MILLIS = 60_000;
 
+    /** The log's client retries for many seconds before it fails, so a short outage shows only as a delayed answer. */
+    private static final int MAX_OBSERVATION_GAP_MILLIS = IdleMonitor.POLL_MILLIS * 7 / 4;
+
     private final Scheduler clock;
     private final Map<Integer, End> endsByPartition = new HashMap<>();
+    private long lastObservationMillis;
     private long lastAdvanceMillis = Long.MIN_VALUE;
 
     private record End(long offset, long sinceMillis) {}
@@ -36,24 +40,37 @@ final class IdlePartitions {
         this.clock = clock;
     }
 
+    /** After an outage, producers get a whole timeout to reconnect and to send what they have buffered. */
+    void restartTimeouts() {
+        endsByPartition.clear();
+    }
+
     /** Returns the advances that are due, given the log's {@code offsets} and the {@code reports} of all readers. */
     List<SourcePoint> computeAdvances(
             StreamEntry stream, List<OffsetRange> offsets, List<TaskStatus.PartitionStatus> reports) {
         long nowMillis = clock.getElapsedMillis();
-        for (int partition = 0; partition < offsets.size(); partition++) {
-            endsByPartition.merge(
-                    partition,
-                    new End(offsets.get(partition).end(), nowMillis),
-                    (old, current) -> old.offset() == current.offset() ? old : current);
-        }
         Collection<SourcePoint> reached = findReachedPoints(stream, reports);
         if (reached.size() != offsets.size()) {
             return List.of();
         }
+        if (nowMillis - lastObservationMillis > MAX_OBSERVATION_GAP_MILLIS) {
+            restartTimeouts();
+        }
+        lastObservationMillis = nowMillis;
+        for (SourcePoint point : reached) {
+            if (point.offset() == offsets.get(point.partition()).end()) {
+                endsByPartition.merge(
+                        point.partition(),
+                        new End(point.offset(), nowMillis),
+                        (old, current) -> old.offset() == current.offset() ? old : current);
+            } else {
+                endsByPartition.remove(point.partition());
+            }
+        }
         long timeoutMillis = Math.ceilDiv(Objects.requireNonNull(stream.timing().idleTimeoutNanos()), NANOS_PER_MILLI);
         Predicate<SourcePoint> idle = point -> {
-            End end = Objects.requireNonNull(endsByPartition.get(point.partition()));
-            return point.offset() == end.offset() && nowMillis - end.sinceMillis() >= timeoutMillis;
+            End end = endsByPartition.get(point.partition());
+            return end != null && nowMillis - end.sinceMillis() >= timeoutMillis;
         };
         long targetNanos = reached.stream()
                 .filter(idle.negate())

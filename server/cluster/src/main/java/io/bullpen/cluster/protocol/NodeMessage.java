@@ -33,8 +33,10 @@ public sealed interface NodeMessage {
     record HoldRequest(TaskId task, long catalogVersion, boolean includeReader, String replyAddress)
             implements NodeMessage {}
 
-    /** Confirms a {@link HoldRequest}. */
-    record HoldReply(TaskId task, long catalogVersion, long earliestCutNanos) implements NodeMessage {}
+    /** Confirms a {@link HoldRequest}. {@code partitions} are those whose reader is held. */
+    record HoldReply(
+            TaskId task, long catalogVersion, long earliestCutNanos, List<TaskStatus.PartitionStatus> partitions)
+            implements NodeMessage {}
 
     /** Asks the sequencer in {@code task} for a checkpoint, from which a planned generation will start. */
     record CheckpointRequest(TaskId task) implements NodeMessage {}

@@ -187,9 +187,9 @@ public final class Worker implements AutoCloseable {
             task.hold(
                     request.catalogVersion(),
                     request.includeReader(),
-                    cutNanos -> environment.sendMessage(
+                    (cutNanos, partitions) -> environment.sendMessage(
                             request.replyAddress(),
-                            new NodeMessage.HoldReply(request.task(), request.catalogVersion(), cutNanos)));
+                            new NodeMessage.HoldReply(request.task(), request.catalogVersion(), cutNanos, partitions)));
         }
     }
 

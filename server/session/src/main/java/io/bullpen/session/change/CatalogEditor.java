@@ -153,7 +153,7 @@ public final class CatalogEditor {
         if (cached == null
                 || !cached.table().equals(stream.table())
                 || !cached.topicId().equals(stream.topicId())) {
-            cached = new CachedTail(stream.table(), stream.topicId(), new StreamTail(log, executor));
+            cached = new CachedTail(stream.table(), stream.topicId(), new StreamTail(log, executor, stream.table()));
             tailsByTable.put(stream.table().name(), cached);
         }
         return cached.tail();

@@ -10,6 +10,7 @@ import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
 import java.time.Duration;
@@ -72,9 +73,9 @@ record ChangeContext(
         });
     }
 
-    /** Fails unless the topic of {@code stream} is the one for which the table was created. */
-    CompletableFuture<Void> checkSourceTopic(StreamEntry stream) {
-        return log.describeTopic(stream.table().topic()).thenAccept(description -> {
+    /** Describes the topic of {@code stream}, and fails unless it is the one for which the table was created. */
+    CompletableFuture<TopicDescription> checkSourceTopic(StreamEntry stream) {
+        return log.describeTopic(stream.table().topic()).thenApply(description -> {
             if (description.isEmpty() || !description.get().id().equals(stream.topicId())) {
                 throw new QueryException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -82,6 +83,7 @@ record ChangeContext(
                                 .formatted(
                                         stream.table().topic(), stream.table().name()));
             }
+            return description.get();
         });
     }
 

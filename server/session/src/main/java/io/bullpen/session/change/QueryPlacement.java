@@ -1,13 +1,18 @@
 package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.source.LatestStart;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamTail;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,20 +39,44 @@ final class QueryPlacement {
     /** Starts at {@code 'latest'}. {@code prerequisite} completes before the version is recorded. */
     CompletableFuture<Catalog> startAtLatest(
             Function<StreamEntry, StreamTail> tails, CompletableFuture<Void> prerequisite) {
-        StreamTail tail = tails.apply(stream);
+
         Optional<DataflowEntry> primary = findPrimary();
         if (primary.isPresent()) {
-            return tail.boundLatestNanos(stream, context.getNowNanos())
+            return tails.apply(stream)
+                    .boundLatestNanos(context.catalog(), context.getNowNanos())
                     .thenCombine(prerequisite, (latestNanos, _) -> latestNanos)
                     .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
         }
         return context.checkSourceTopic(stream)
-                .thenCompose(_ -> prerequisite)
-                .thenCompose(_ -> tail.scanWatermarks(stream, context.getNowNanos(), context.notices()))
-                .thenApply(CutTimes::roundUpToSecond)
+                .thenCombine(prerequisite, (topic, _) -> topic)
+                .thenCompose(topic -> context.log()
+                        .listOffsets(stream.table().topic())
+                        .thenComposeAsync(
+                                offsets -> startDataflowAtLatest(tails.apply(stream), topic, offsets),
+                                context.executor()));
+    }
+
+    private CompletableFuture<Catalog> startDataflowAtLatest(
+            StreamTail tail, TopicDescription topic, List<OffsetRange> offsets) {
+        LatestStart start = new LatestStart(
+                context.log(),
+                context.executor(),
+                context.catalog(),
+                stream.table(),
+                topic,
+                offsets,
+                context.getNowNanos());
+        return start.scanLatestNanos()
+                .thenApply(latestNanos -> {
+                    tail.adoptScan(start);
+                    return CutTimes.roundUpToSecond(latestNanos);
+                })
                 .thenCompose(startNanos -> startNanos == Long.MIN_VALUE
                         ? startFromMarks(startNanos, _ -> {})
-                        : startDataflow(startNanos, tail.listStartPoints(startNanos)));
+                        : start.findStartPoints(
+                                        startNanos,
+                                        context.listMarks(stream.table().name()))
+                                .thenCompose(points -> startDataflow(startNanos, points, start.getChanges())));
     }
 
     /**
@@ -96,19 +125,22 @@ final class QueryPlacement {
     /** Starts a dataflow at {@code startNanos}, from points that {@code pointCheck} accepts. */
     CompletableFuture<Catalog> startFromMarks(long startNanos, Consumer<StartPoints> pointCheck) {
         return context.log().listOffsets(stream.table().topic()).thenCompose(offsets -> {
-            StartPoints start =
-                    StartPoints.selectPoints(context.listMarks(stream.table().name()), offsets, startNanos);
+            StartPoints start = StartPoints.selectPoints(
+                    context.listMarks(stream.table().name()), stream.listReplayableOffsets(offsets), startNanos);
             pointCheck.accept(start);
-            return startDataflow(startNanos, start.points());
+            return startDataflow(startNanos, start.points(), List.of());
         });
     }
 
-    private CompletableFuture<Catalog> startDataflow(long startNanos, List<SourcePoint> points) {
+    private CompletableFuture<Catalog> startDataflow(
+            long startNanos, List<SourcePoint> points, List<CatalogChange> streamChanges) {
         // The coordinator may have removed a dataflow since the statement began.
         return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
             DataflowEntry dataflow = Dataflows.createDataflow(
                     latest, firstQueryId + versions.size(), stream.table().name(), startNanos, points);
-            return CompletableFuture.completedFuture(QueryVersion.listChanges(versions, context, dataflow, startNanos));
+            List<CatalogChange> changes = new ArrayList<>(streamChanges);
+            changes.addAll(QueryVersion.listChanges(versions, context, dataflow, startNanos));
+            return CompletableFuture.completedFuture(changes);
         });
     }
 }

@@ -101,20 +101,19 @@ final class TableChanges {
                                             String.join(", ", topic.missingSafeguards())));
         }
         StreamEntry entry = new StreamEntry(
-                bindPartitionCount(table, topic.partitionCount()),
-                applyOptions(StreamTiming.DEFAULT, table.options()),
-                topic.id(),
-                topic.partitionCount(),
-                List.of(),
-                Map.of(),
-                List.of());
+                        bindPartitionCount(table, topic.partitionCount()),
+                        topic.id(),
+                        topic.partitionCount(),
+                        List.of(),
+                        Map.of())
+                .withTiming(applyOptions(StreamTiming.DEFAULT, table.options()));
         return TopicSample.checkDefinition(context.log(), context.executor(), entry, context.notices())
                 .thenCompose(_ -> OutputTopics.createSideOutputs(context, table.name()))
                 .thenCompose(_ -> {
                     if (!topic.logAppendTime() && table.maxFutureSkewNanos() != null) {
                         context.notices()
                                 .accept(
-                                        ("topic \"%s\" has CreateTime timestamps, so a producer with a fast clock can make"
+                                        ("topic \"%s\" has CreateTime timestamps, so a producer whose clock is fast by less than 'max-future-skew' can make"
                                                         + " other records late; set message.timestamp.type=LogAppendTime on the topic")
                                                 .formatted(table.topic()));
                     }

@@ -16,6 +16,7 @@ final class PreviewRange {
 
     private static final long NO_TIME = Long.MIN_VALUE;
 
+    private final PreviewInput input;
     private final Topic topic;
     private final StreamTable table;
     private final List<OffsetRange> ranges;
@@ -25,18 +26,18 @@ final class PreviewRange {
     private long newestNanos = NO_TIME;
     private boolean complete;
 
-    private PreviewRange(Topic topic, StreamTable table) {
-        this.topic = topic;
-        this.table = table;
+    private PreviewRange(PreviewInput input) {
+        this.input = input;
+        this.topic = input.topic();
+        this.table = input.table();
         this.ranges = new ArrayList<>(topic.offsets());
         this.probedNanos = new long[ranges.size()];
     }
 
-    static PreviewRange findRange(Topic topic, StreamTable table, long spanNanos, long maxRecordCount)
-            throws InterruptedException {
-        PreviewRange range = new PreviewRange(topic, table);
+    static PreviewRange findRange(PreviewInput input, long spanNanos, long maxRecordCount) throws InterruptedException {
+        PreviewRange range = new PreviewRange(input);
         List<Integer> pending =
-                IntStream.range(0, topic.offsets().size()).boxed().toList();
+                IntStream.range(0, input.topic().offsets().size()).boxed().toList();
         range.probePartitions(pending, PROBE_RECORDS);
         for (long distance = MIN_PARTITION_RECORDS;
                 !pending.isEmpty() && range.countRecords() <= maxRecordCount / 2;
@@ -91,7 +92,7 @@ final class PreviewRange {
             ranges.set(partition, new OffsetRange(start, retained.end()));
             probes.set(partition, new OffsetRange(start, Math.min(start + PROBE_RECORDS, retained.end())));
         }
-        try (PreviewSource source = new PreviewSource(topic, table, probes, Long.MAX_VALUE)) {
+        try (PreviewSource source = new PreviewSource(input, probes, Long.MAX_VALUE)) {
             while (!source.isFinished()) {
                 source.fetchRows();
             }

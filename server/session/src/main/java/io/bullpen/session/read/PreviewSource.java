@@ -1,11 +1,11 @@
 package io.bullpen.session.read;
 
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.task.PartitionWatermark;
 import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.dataflow.task.RowChunk;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.plan.table.StreamTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,21 +21,20 @@ final class PreviewSource implements AutoCloseable {
     private final RecordClassifier classifier;
     private final PendingRows rows;
     private final long startNanos;
-    private final long latenessNanos;
-    private final long[] watermarks;
+    private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
     private int emptyFetchCount;
 
     /** Creates a source that omits the rows before {@code startNanos}. */
-    PreviewSource(Topic topic, StreamTable table, List<OffsetRange> ranges, long startNanos) {
+    PreviewSource(PreviewInput input, List<OffsetRange> ranges, long startNanos) {
         this.startNanos = startNanos;
-        classifier = new RecordClassifier(table);
-        rows = new PendingRows(table);
-        latenessNanos = table.latenessNanos();
-        watermarks = new long[ranges.size()];
-        Arrays.fill(watermarks, Long.MIN_VALUE);
-        maxTimes = watermarks.clone();
-        reader = new TopicReader(topic, ranges);
+        classifier = new RecordClassifier(input.table());
+        rows = new PendingRows(input.table());
+        watermarks = new PartitionWatermark[ranges.size()];
+        Arrays.setAll(watermarks, input::createWatermark);
+        maxTimes = new long[ranges.size()];
+        Arrays.fill(maxTimes, Long.MIN_VALUE);
+        reader = new TopicReader(input.topic(), ranges);
     }
 
     PendingRows getRows() {
@@ -50,7 +49,7 @@ final class PreviewSource implements AutoCloseable {
     long computeWatermark() {
         return IntStream.range(0, isFinished() ? 0 : watermarks.length)
                 .filter(partition -> !reader.isFinished(partition))
-                .mapToLong(partition -> watermarks[partition])
+                .mapToLong(partition -> watermarks[partition].getNanos())
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
@@ -62,8 +61,9 @@ final class PreviewSource implements AutoCloseable {
 
     void fetchRows() throws InterruptedException {
         long threshold = rows.getByteCount() < READ_AHEAD_BYTES ? Long.MAX_VALUE : computeWatermark();
-        emptyFetchCount =
-                reader.fetchRecords(partition -> watermarks[partition] <= threshold) ? 0 : emptyFetchCount + 1;
+        emptyFetchCount = reader.fetchRecords(partition -> watermarks[partition].getNanos() <= threshold)
+                ? 0
+                : emptyFetchCount + 1;
         for (RecordCursor record = reader.readRecord(); record != null; record = reader.readRecord()) {
             addRecord(reader.getPartition(), record);
         }
@@ -76,12 +76,12 @@ final class PreviewSource implements AutoCloseable {
 
     private void addRecord(int partition, RecordCursor record) {
         RowChunk chunk = rows.openChunk();
-        RecordClassifier.Kind kind =
-                classifier.classifyRecord(partition, record, chunk.getColumns(), chunk.getRowCount());
+        RecordClassifier.Kind kind = watermarks[partition].applyRecord(
+                classifier.classifyRecord(partition, record, chunk.getColumns(), chunk.getRowCount()),
+                record,
+                classifier);
         long timeNanos = classifier.getTimeNanos();
-        if (kind == RecordClassifier.Kind.HEARTBEAT) {
-            raiseWatermark(partition, timeNanos);
-        } else if (kind == RecordClassifier.Kind.ROW && timeNanos >= watermarks[partition]) {
+        if (kind == RecordClassifier.Kind.ROW) {
             if (timeNanos >= startNanos) {
                 chunk.acceptRow(
                         timeNanos,
@@ -89,12 +89,6 @@ final class PreviewSource implements AutoCloseable {
                         Math.max(record.getValueLength(), Long.BYTES * chunk.getColumns().length));
             }
             maxTimes[partition] = Math.max(maxTimes[partition], timeNanos);
-            raiseWatermark(partition, timeNanos - latenessNanos);
         }
-    }
-
-    private void raiseWatermark(int partition, long watermarkNanos) {
-        watermarks[partition] =
-                Math.max(watermarks[partition], Math.min(watermarkNanos, classifier.getTimeCapNanos() - latenessNanos));
     }
 }

@@ -32,20 +32,25 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
 
     /** Locates at most {@code maxRecordCount} recent records, and sends a notice that describes them. */
     public QueryPreview(
-            LogService log, Catalog catalog, LogicalPlan plan, long maxRecordCount, Consumer<String> notices)
+            LogService log,
+            Catalog catalog,
+            LogicalPlan plan,
+            long maxRecordCount,
+            long nowNanos,
+            Consumer<String> notices)
             throws InterruptedException {
         StreamTable table = plan.findStream();
-        Topic topic = Topic.describeTopic(log, table.topic());
+        PreviewInput input = new PreviewInput(Topic.describeTopic(log, table.topic()), table, catalog, nowNanos);
         // Twice the window size contains a whole window, however the windows are aligned.
         PreviewRange range = PreviewRange.findRange(
-                topic, table, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.sumWindowSizes(plan)), maxRecordCount);
+                input, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.sumWindowSizes(plan)), maxRecordCount);
         long startNanos = range.computeStartNanos();
         notices.accept(describeRange(table, range));
         this.notices = notices;
         steps = new PreviewSteps(plan, startNanos);
         dataflow = new LocalDataflow(plan, startNanos, catalog);
         output = new LocalOutput(plan.columns(), this::reportError);
-        source = new PreviewSource(topic, table, range.getOffsets(), startNanos);
+        source = new PreviewSource(input, range.getOffsets(), startNanos);
     }
 
     @Override

@@ -1,73 +1,82 @@
 package io.bullpen.session.source;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.dataflow.task.PartitionWatermark;
 import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.StreamTable;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** The newest event time and the watermark of one partition, according to the records scanned so far. */
 final class PartitionTail {
+    private final StreamTable table;
     private final int partition;
-    private final long latenessNanos;
+    private final PartitionWatermark watermark;
+
     /** By event time, the points before the rows that are ahead of their log timestamp and of all earlier rows. */
     private final NavigableMap<Long, SourcePoint> futureRows = new TreeMap<>();
 
     private long nextOffset;
     private long newestNanos = Long.MIN_VALUE;
-    private long watermarkNanos = Long.MIN_VALUE;
 
-    /** A bound on the capped event times of skipped records: the cap of their first scanned successor. */
+    /** The offset after the last record that a scan has skipped. */
+    private long skippedEndOffset;
+
+    /** An estimate of the highest capped event time of skipped records: the cap of their first scanned successor. */
     private long skippedCapNanos = Long.MIN_VALUE;
 
-    PartitionTail(int partition, long latenessNanos) {
+    PartitionTail(StreamTable table, int partition) {
+        this.table = table;
         this.partition = partition;
-        this.latenessNanos = latenessNanos;
+        watermark = new PartitionWatermark(table, partition, Long.MIN_VALUE);
     }
 
     /** Returns the last {@code maxRecords} offsets of {@code available}, without those already scanned. */
-    OffsetRange startScan(OffsetRange available, int maxRecords) {
+    OffsetRange startScan(Catalog catalog, long nowNanos, OffsetRange available, int maxRecords) {
+        watermark.setCatalog(catalog);
+        watermark.setClock(nowNanos);
         long startOffset = Math.max(nextOffset, available.start());
         if (startOffset < available.end() - maxRecords) {
             startOffset = available.end() - maxRecords;
+            skippedEndOffset = startOffset;
             skippedCapNanos = Long.MAX_VALUE;
         }
         return new OffsetRange(startOffset, available.end());
     }
 
-    /** Returns true if no skipped record can have a newer event time, given that log timestamps do not decrease. */
-    boolean isExact() {
-        return skippedCapNanos <= newestNanos;
-    }
-
-    /** Discards what has been scanned. */
-    void reset() {
-        futureRows.clear();
-        nextOffset = 0;
-        newestNanos = Long.MIN_VALUE;
-        watermarkNanos = Long.MIN_VALUE;
-        skippedCapNanos = Long.MIN_VALUE;
-    }
-
-    void addRecord(long offset, RecordClassifier.Kind kind, RecordClassifier classifier) {
-        long timeNanos = classifier.getTimeNanos();
-        if (kind == RecordClassifier.Kind.HEARTBEAT) {
-            watermarkNanos =
-                    Math.max(watermarkNanos, Math.min(timeNanos, subtractLateness(classifier.getTimeCapNanos())));
-        } else if (kind == RecordClassifier.Kind.ROW) {
+    void addRecord(RecordCursor record, RecordClassifier.Kind decodedKind, RecordClassifier classifier) {
+        long previousNanos = watermark.getNanos();
+        RecordClassifier.Kind kind = watermark.applyRecord(decodedKind, record, classifier);
+        if (kind == RecordClassifier.Kind.ROW || kind == RecordClassifier.Kind.HEARTBEAT) {
             skippedCapNanos = Math.min(skippedCapNanos, classifier.getTimeCapNanos());
+        }
+        if (kind == RecordClassifier.Kind.ROW) {
+            long timeNanos = classifier.getTimeNanos();
             newestNanos = Math.max(newestNanos, Math.min(timeNanos, classifier.getTimeCapNanos()));
             if (timeNanos > newestNanos && futureRows.ceilingKey(timeNanos) == null) {
-                futureRows.put(timeNanos, new SourcePoint(partition, offset, watermarkNanos));
+                futureRows.put(timeNanos, new SourcePoint(partition, record.getOffset(), previousNanos));
             }
-            watermarkNanos = Math.max(watermarkNanos, subtractLateness(newestNanos));
         }
     }
 
     void finishScan(long reachedOffset) {
         nextOffset = reachedOffset;
+        watermark.applyAdvances(reachedOffset);
         futureRows.headMap(newestNanos, true).clear();
+    }
+
+    /** Returns true if no skipped record can have raised the watermark further, given that log timestamps do not decrease. */
+    boolean isExact() {
+        return skippedCapNanos <= watermark.getNanos() + table.latenessNanos();
+    }
+
+    boolean hasScannedFrom(long offset) {
+        return skippedEndOffset <= offset;
     }
 
     /** Returns the largest event time, where each counts as at most its record's log timestamp plus 1 ms. */
@@ -76,16 +85,22 @@ final class PartitionTail {
     }
 
     SourcePoint getEndPoint() {
-        return new SourcePoint(partition, nextOffset, watermarkNanos);
+        return new SourcePoint(partition, nextOffset, watermark.getNanos());
+    }
+
+    /** Returns a log timestamp below which a record can neither be a row from {@code startNanos} on, nor raise the watermark. */
+    long computeMinRelevantMillis(long startNanos) {
+        Long skewNanos = table.maxFutureSkewNanos();
+        if (skewNanos == null || startNanos < skewNanos) {
+            return 0;
+        }
+        return TimeUnit.NANOSECONDS.toMillis(
+                Math.min(startNanos - skewNanos, watermark.getNanos() + table.latenessNanos()));
     }
 
     /** Returns a point before every scanned row at or after {@code startNanos}, which is above the newest time. */
     SourcePoint findStartPoint(long startNanos) {
         Map.Entry<Long, SourcePoint> firstRow = futureRows.ceilingEntry(startNanos);
         return firstRow == null ? getEndPoint() : firstRow.getValue();
-    }
-
-    private long subtractLateness(long timeNanos) {
-        return Math.max(timeNanos, Long.MIN_VALUE + latenessNanos) - latenessNanos;
     }
 }

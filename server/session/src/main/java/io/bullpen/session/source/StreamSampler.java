@@ -57,9 +57,9 @@ public record StreamSampler(StatisticsStore store, LogService log, InstantSource
     private CompletableFuture<StreamSample> readSample(StreamEntry stream, List<OffsetRange> offsets) {
         List<SampledRow> rows = new ArrayList<>();
         Vector[] columns = TopicScanner.createColumns(stream);
-        TopicScanner.Visitor visitor = (partition, offset, kind, _) -> {
+        TopicScanner.Visitor visitor = (partition, record, kind, _) -> {
             if (kind == RecordClassifier.Kind.ROW) {
-                rows.add(SampledRow.copyRow(columns, Position.toSequence(partition, offset)));
+                rows.add(SampledRow.copyRow(columns, Position.toSequence(partition, record.getOffset())));
             }
         };
         CompletableFuture<?> scan = CompletableFuture.completedFuture(null);

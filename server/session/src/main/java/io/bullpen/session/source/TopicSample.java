@@ -6,6 +6,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,11 +53,12 @@ public final class TopicSample {
                 .toList();
     }
 
-    private void addRecord(int partition, long offset, RecordClassifier.Kind kind, RecordClassifier classifier) {
+    private void addRecord(
+            int partition, RecordCursor record, RecordClassifier.Kind kind, RecordClassifier classifier) {
         if (kind == RecordClassifier.Kind.ROW) {
             validCount++;
         } else if (kind != RecordClassifier.Kind.HEARTBEAT) {
-            rejections.add(new Rejection(partition, offset, kind, classifier.getDetail()));
+            rejections.add(new Rejection(partition, record.getOffset(), kind, classifier.getDetail()));
         }
     }
 

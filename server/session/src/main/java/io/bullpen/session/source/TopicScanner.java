@@ -35,7 +35,7 @@ final class TopicScanner {
     /** Receives the records of each partition in offset order. {@code classifier} holds the details of the record. */
     @FunctionalInterface
     interface Visitor {
-        void visitRecord(int partition, long offset, RecordClassifier.Kind kind, RecordClassifier classifier);
+        void visitRecord(int partition, RecordCursor record, RecordClassifier.Kind kind, RecordClassifier classifier);
     }
 
     private TopicScanner(
@@ -118,10 +118,7 @@ final class TopicScanner {
                 column.reset(1);
             }
             visitor.visitRecord(
-                    partition,
-                    records.getOffset(),
-                    classifier.classifyRecord(partition, records, columns, 0),
-                    classifier);
+                    partition, records, classifier.classifyRecord(partition, records, columns, 0), classifier);
         }
         remainingRanges.set(partition, new OffsetRange(Math.min(fetched.nextOffset(), endOffset), endOffset));
     }

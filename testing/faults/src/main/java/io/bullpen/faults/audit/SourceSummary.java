@@ -44,7 +44,9 @@ final class SourceSummary {
                 run.log().listPartitions(stream.table().topic());
         for (int index = 0; index < partitions.size(); index++) {
             readPartition(
-                    index, partitions.get(index), new PartitionClassifier(stream.table(), index, stream.advances()));
+                    index,
+                    partitions.get(index),
+                    new PartitionClassifier(stream.table(), index, stream.advances(), stream.arrivalBounds()));
         }
     }
 

@@ -11,6 +11,7 @@ public enum Feature {
     SPLIT_KEYS,
     STRATEGY_SWITCH,
     IDLE_PARTITION,
+    ARRIVAL_BOUND,
     MERGE,
     LAST_QUERY_DROP,
     SUSPENSION,
@@ -30,6 +31,10 @@ public enum Feature {
                         .anyMatch(entry -> CatalogLookup.getStrategy(catalog, entry)
                                 != entry.query().strategy());
             case IDLE_PARTITION -> catalog.streams().values().stream().anyMatch(Feature::hasIdleAdvance);
+            case ARRIVAL_BOUND ->
+                catalog.streams().values().stream()
+                        .flatMap(stream -> stream.arrivalBounds().stream())
+                        .anyMatch(bound -> bound.offsets().start() > 0);
             case MERGE ->
                 catalog.dataflows().values().stream()
                         .flatMap(dataflow -> dataflow.merges().stream())

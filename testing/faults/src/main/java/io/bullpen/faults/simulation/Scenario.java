@@ -181,7 +181,7 @@ public final class Scenario {
         SimulatedProcess process = cluster.getProcess(node);
         SimulatedLog log = cluster.getLog();
         int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(17)) {
             case 0, 1 -> process.kill();
             case 2 -> cluster.stopNode(node);
             case 3 -> nodes.forEach(name -> cluster.getProcess(name).kill());
@@ -215,6 +215,10 @@ public final class Scenario {
                 simulator.schedule(random.nextInt(durationMillis), client::issueStatement);
             }
             case 14 -> log.electLeaders(SimulatedFeed.TOPIC);
+            case 15 -> {
+                process.setClockErrorMillis(random.nextInt(-120_000, 5000));
+                simulator.schedule(durationMillis, () -> process.setClockErrorMillis(0));
+            }
             default -> cluster.startWorker("worker-added-" + nodes.size(), 1);
         }
         simulator.schedule(durationMillis, () -> {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Appends a small JSON feed with a frequent key, ties, disorder, late and invalid records, heartbeats and pauses. */
+/** Appends a small JSON feed with a frequent key, ties, disorder, late and invalid records, heartbeats, pauses and fast clocks. */
 final class SimulatedFeed {
     static final String TOPIC = "events";
     static final int KEY_COUNT = 8;
@@ -23,6 +23,7 @@ final class SimulatedFeed {
     private final int timeResolutionMillis;
     private final boolean sendsMostlyHeartbeats;
     private final boolean usesTransactions;
+    private final boolean hasFastClocks;
     private final List<Long> pausedUntilMillis = new ArrayList<>();
 
     SimulatedFeed(Simulator simulator, SimulatedLog log) {
@@ -32,6 +33,10 @@ final class SimulatedFeed {
         timeResolutionMillis = random.nextBoolean() ? 1 : 500;
         sendsMostlyHeartbeats = random.nextInt(5) == 0;
         usesTransactions = random.nextInt(3) == 0;
+        hasFastClocks = random.nextInt(3) == 0;
+        if (hasFastClocks) {
+            log.useCreateTime(TOPIC);
+        }
         for (int count = random.nextInt(1, 6); count > 0; count--) {
             addPartition();
         }
@@ -58,7 +63,8 @@ final class SimulatedFeed {
             return;
         }
         boolean outlier = random.nextInt(sendsMostlyHeartbeats ? 3 : 20) == 0;
-        long timeMillis = simulator.getEpochMillis()
+        long clockMillis = simulator.getEpochMillis() + drawClockErrorMillis();
+        long timeMillis = clockMillis
                 - (outlier ? random.nextInt(sendsMostlyHeartbeats ? 700 : -1000, 3000) : random.nextInt(300));
         Instant time = Instant.ofEpochMilli(timeMillis - timeMillis % timeResolutionMillis);
         int key = random.nextBoolean() ? 0 : random.nextInt(KEY_COUNT);
@@ -72,19 +78,28 @@ final class SimulatedFeed {
             case 1 ->
                 log.appendRecord(
                         partition,
+                        clockMillis,
                         null,
                         null,
                         Map.of(RecordClassifier.HEARTBEAT_HEADER, ByteSlice.ofUtf8(time.toString())));
-            default -> appendRow(partition, ByteSlice.ofUtf8(row));
+            default -> appendRow(partition, clockMillis, ByteSlice.ofUtf8(row));
         }
     }
 
+    /** Some errors are so close to the default {@code 'max-future-skew'} that the outcome depends on who reads first. */
+    private long drawClockErrorMillis() {
+        if (!hasFastClocks || random.nextInt(10) > 0) {
+            return 0;
+        }
+        return random.nextInt(4) == 0 ? random.nextInt(60_000, 66_000) : 3_000_000;
+    }
+
     /** An open transaction blocks readers below the partition's end, and an aborted one leaves a gap in the offsets. */
-    private void appendRow(LogPartition partition, ByteSlice row) {
-        if (usesTransactions && random.nextInt(5) == 0) {
+    private void appendRow(LogPartition partition, long clockMillis, ByteSlice row) {
+        if (usesTransactions && clockMillis == simulator.getEpochMillis() && random.nextInt(5) == 0) {
             log.appendTransaction(partition, row, random.nextInt(MAX_TRANSACTION_MILLIS), random.nextBoolean());
         } else {
-            log.appendRecord(partition, null, row, Map.of());
+            log.appendRecord(partition, clockMillis, null, row, Map.of());
         }
     }
 }

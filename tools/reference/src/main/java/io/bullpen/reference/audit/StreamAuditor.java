@@ -56,7 +56,8 @@ final class StreamAuditor {
 
     /** Audits what one dataflow has read. {@code marks} are its marks in time order. */
     List<PartitionAudit> auditDataflow(List<ReplayMark> marks, AuditPeriod period) {
-        List<OffsetRange> stored = store.listOffsets(stream.table().topic());
+        List<OffsetRange> stored =
+                stream.listReplayableOffsets(store.listOffsets(stream.table().topic()));
         return IntStream.range(0, Math.min(stored.size(), stream.partitionCount()))
                 .parallel()
                 .mapToObj(partition -> CountedRange.findRange(
@@ -72,7 +73,8 @@ final class StreamAuditor {
 
     /** Describes the parts of {@code period} that {@link #auditDataflow} omits. */
     List<String> listRetentionWarnings(List<ReplayMark> marks, AuditPeriod period) {
-        List<OffsetRange> stored = store.listOffsets(stream.table().topic());
+        List<OffsetRange> stored =
+                stream.listReplayableOffsets(store.listOffsets(stream.table().topic()));
         return IntStream.range(0, stream.partitionCount())
                 .mapToObj(partition -> CountedRange.findRange(stream.table().name(), partition, marks, 0, period))
                 .flatMap(Optional::stream)
@@ -95,7 +97,8 @@ final class StreamAuditor {
         return new PartitionClassifier(
                 stream.table(),
                 range.partition(),
-                Stream.concat(stream.advances().stream(), earlierPoints).toList());
+                Stream.concat(stream.advances().stream(), earlierPoints).toList(),
+                stream.arrivalBounds());
     }
 
     /** One dataflow can pass an offset before the one that commits its side output has checkpointed it. */

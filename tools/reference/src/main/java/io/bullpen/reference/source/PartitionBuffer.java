@@ -45,7 +45,7 @@ final class PartitionBuffer {
         this.selector = selector;
         table = source.table();
         endOffset = source.ranges().get(partition).end();
-        classifier = new PartitionClassifier(table, partition, source.advances());
+        classifier = new PartitionClassifier(table, partition, source.advances(), source.arrivalBounds());
         sourceDecoder = new SourceDecoder(table);
         skipsRecords = AvroScanner.canScan(table) && !selector.equals(SourceSelector.ALL_ROWS);
     }

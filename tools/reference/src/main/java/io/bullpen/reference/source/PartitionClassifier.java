@@ -1,5 +1,6 @@
 package io.bullpen.reference.source;
 
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
@@ -13,8 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.zip.CRC32;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +33,19 @@ public final class PartitionClassifier {
     private final SourceDecoder decoder;
     private final int partition;
     private final Queue<SourcePoint> advances = new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
+    private final NavigableMap<Long, ArrivalBound> boundsByFirstOffset = new TreeMap<>();
     private long watermarkNanos = Long.MIN_VALUE;
 
-    /** {@code advances} may include those of other partitions. */
-    public PartitionClassifier(StreamTable table, int partition, List<SourcePoint> advances) {
+    /** {@code advances} and {@code bounds} may include those of other partitions. */
+    public PartitionClassifier(
+            StreamTable table, int partition, List<SourcePoint> advances, List<ArrivalBound> bounds) {
         this.table = table;
         decoder = new SourceDecoder(table);
         this.partition = partition;
         advances.stream().filter(point -> point.partition() == partition).forEach(this.advances::add);
+        bounds.stream()
+                .filter(bound -> bound.partition() == partition)
+                .forEach(bound -> boundsByFirstOffset.put(bound.offsets().start(), bound));
     }
 
     public long getWatermarkNanos() {
@@ -68,7 +77,7 @@ public final class PartitionClassifier {
     /** Applies a valid row to the watermark and returns true, unless its time makes it late or rejected. */
     boolean tryAcceptTime(long offset, long timestampMillis, long timeNanos) {
         applyAdvances(offset);
-        if (isInFuture(timeNanos, timestampMillis) || timeNanos < watermarkNanos) {
+        if (isInFuture(timeNanos, offset, timestampMillis) || timeNanos < watermarkNanos) {
             return false;
         }
         raiseWatermark(
@@ -82,7 +91,7 @@ public final class PartitionClassifier {
         if (timeNanos == null) {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }
-        if (isInFuture(timeNanos, record.timestampMillis())) {
+        if (isInFuture(timeNanos, record.offset(), record.timestampMillis())) {
             return excludeRecord(record, Reason.FUTURE_TIMESTAMP);
         }
         raiseWatermark(timeNanos, record.timestampMillis());
@@ -99,16 +108,27 @@ public final class PartitionClassifier {
         }
         if (!tryAcceptTime(record.offset(), record.timestampMillis(), timeNanos)) {
             return excludeRecord(
-                    record, isInFuture(timeNanos, record.timestampMillis()) ? Reason.FUTURE_TIMESTAMP : Reason.LATE);
+                    record,
+                    isInFuture(timeNanos, record.offset(), record.timestampMillis())
+                            ? Reason.FUTURE_TIMESTAMP
+                            : Reason.LATE);
         }
         return new RecordOutcome.Accepted(EventRow.ofSource(timeNanos, partition, record.offset(), values));
     }
 
-    private boolean isInFuture(long timeNanos, long timestampMillis) {
+    private boolean isInFuture(long timeNanos, long offset, long timestampMillis) {
         Long skewNanos = table.maxFutureSkewNanos();
-        return skewNanos != null
-                && TimeValues.toInstant(timeNanos)
-                        .isAfter(Instant.ofEpochMilli(timestampMillis).plusNanos(skewNanos));
+        if (skewNanos == null) {
+            return false;
+        }
+        Instant earliestArrival = TimeValues.toInstant(timeNanos).minusNanos(skewNanos);
+        Map.Entry<Long, ArrivalBound> entry =
+                boundsByFirstOffset.isEmpty() ? null : boundsByFirstOffset.floorEntry(offset);
+        return earliestArrival.isAfter(Instant.ofEpochMilli(timestampMillis))
+                || (entry != null
+                        && entry.getValue().offsets().contains(offset)
+                        && earliestArrival.isAfter(
+                                TimeValues.toInstant(entry.getValue().timeNanos())));
     }
 
     private void raiseWatermark(long proposedNanos, long timestampMillis) {

@@ -1,5 +1,6 @@
 package io.bullpen.reference.source;
 
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -19,7 +20,8 @@ import java.util.Optional;
  * @param ranges the offsets to read in each partition
  * @param advances the watermarks that do not follow from the records in {@code ranges}
  */
-public record SourceSnapshot(StreamTable table, List<OffsetRange> ranges, List<SourcePoint> advances) {
+public record SourceSnapshot(
+        StreamTable table, List<OffsetRange> ranges, List<SourcePoint> advances, List<ArrivalBound> arrivalBounds) {
     /** Describes stream {@code name}. {@code storedRanges} must have been listed before {@code catalog} was read. */
     public static SourceSnapshot of(Catalog catalog, String name, List<OffsetRange> storedRanges) {
         StreamEntry stream = catalog.getStream(name);
@@ -29,7 +31,8 @@ public record SourceSnapshot(StreamTable table, List<OffsetRange> ranges, List<S
                     "topic \"%s\" has %d partitions, but table \"%s\" reads %d"
                             .formatted(stream.table().topic(), storedRanges.size(), name, stream.partitionCount()));
         }
-        List<OffsetRange> ranges = new ArrayList<>(storedRanges.subList(0, stream.partitionCount()));
+        List<OffsetRange> ranges =
+                new ArrayList<>(stream.listReplayableOffsets(storedRanges.subList(0, stream.partitionCount())));
         List<SourcePoint> advances = new ArrayList<>(stream.advances());
         for (int partition = 0; partition < ranges.size(); partition++) {
             OffsetRange stored = ranges.get(partition);
@@ -39,7 +42,7 @@ public record SourceSnapshot(StreamTable table, List<OffsetRange> ranges, List<S
                 advances.add(start);
             }
         }
-        return new SourceSnapshot(stream.table(), ranges, advances);
+        return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds());
     }
 
     /** Returns the lowest point at which a query began to read {@code partition} of {@code table}. */

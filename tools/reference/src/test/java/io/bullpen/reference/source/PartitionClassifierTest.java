@@ -2,7 +2,9 @@ package io.bullpen.reference.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.StoredInput;
@@ -29,6 +31,19 @@ class PartitionClassifierTest {
     void capsWatermarkAtKafkaTimestampAndRejectsBeyondSkew() {
         assertThat(classifyTrades(70_001, 0, 70_000, 9_801, 9_800))
                 .containsExactly("FUTURE_TIMESTAMP", "Accepted", "Accepted", "Accepted", "LATE");
+    }
+
+    @Test
+    void rejectsBeyondSkewOfArrivalBoundOnlyWithinItsOffsets() {
+        classifier = createClassifier(
+                "",
+                0,
+                List.of(),
+                new ArrivalBound(0, new OffsetRange(1, 3), 0),
+                new ArrivalBound(1, new OffsetRange(0, 9), 0));
+
+        assertThat(classifyTrades(60_001, 60_001, 60_000, 60_001))
+                .containsExactly("Accepted", "FUTURE_TIMESTAMP", "Accepted", "Accepted");
     }
 
     @Test
@@ -110,7 +125,8 @@ class PartitionClassifierTest {
     }
 
     /** Creates the classifier of one of 1,000 partitions. */
-    private static PartitionClassifier createClassifier(String options, int partition, List<SourcePoint> advances) {
+    private static PartitionClassifier createClassifier(
+            String options, int partition, List<SourcePoint> advances, ArrivalBound... bounds) {
         StreamTable parsed = StoredInput.parseTable("'format' = 'json'" + options);
         SourcePartitioning declared = parsed.partitioning();
         StreamTable table = new StreamTable(
@@ -124,6 +140,6 @@ class PartitionClassifierTest {
                 null,
                 declared == null ? null : new SourcePartitioning(declared.columnIndex(), declared.partitioner(), 1000),
                 parsed.options());
-        return new PartitionClassifier(table, partition, advances);
+        return new PartitionClassifier(table, partition, advances, List.of(bounds));
     }
 }

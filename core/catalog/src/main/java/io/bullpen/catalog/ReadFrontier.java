@@ -1,0 +1,55 @@
+package io.bullpen.catalog;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * How far stored output and state depend on one source partition, without the progress of the running generations. A
+ * new {@link ArrivalBound} must reject no record that the frontier has passed.
+ *
+ * @param offset the highest offset that the catalog shows as read or bounded
+ * @param releasedNanos a time above all output that earlier generations committed
+ */
+public record ReadFrontier(long offset, long releasedNanos) {
+    public static ReadFrontier of(Catalog catalog, String table, int partition) {
+        StreamEntry stream = catalog.getStream(table);
+        LongStream.Builder offsets = LongStream.builder();
+        LongStream.Builder times = LongStream.builder();
+        stream.getArrivalBounds(partition)
+                .bounds()
+                .forEach(bound -> offsets.add(bound.offsets().end()));
+        stream.committedSideOutputs().getOrDefault(partition, List.of()).forEach(range -> offsets.add(range.end()));
+        stream.marks().forEach(mark -> mark.findPoint(partition).ifPresent(point -> offsets.add(point.offset())));
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            if (!dataflow.table().equals(table)) {
+                continue;
+            }
+            Generation.Recovery recovery = dataflow.proposeGeneration().recovery();
+            recovery.checkpoint().replayPoints().stream()
+                    .filter(point -> point.partition() == partition)
+                    .forEach(point -> offsets.add(point.offset()));
+            offsets.add(recovery.sideOutputOffsets().getOrDefault(partition, 0L));
+            Optional.ofNullable(recovery.readPositions().get(partition))
+                    .ifPresent(position -> offsets.add(position.offset()));
+            // A dataflow is at its start time before any watermark has reached that time.
+            long committedNanos = recovery.computeEarliestCutNanos();
+            if (committedNanos > dataflow.startNanos()) {
+                times.add(committedNanos);
+            }
+            dataflow.merges().stream()
+                    .filter(merge -> !merge.isPending())
+                    .forEach(merge -> times.add(merge.timeNanos()));
+        }
+        return new ReadFrontier(
+                offsets.build().max().orElse(0), times.build().max().orElse(Long.MIN_VALUE));
+    }
+
+    /**
+     * Returns true if a reader has consumed the record at {@code recordOffset}, before which the partition's watermark is
+     * {@code watermarkNanos}. Output above that watermark proves it even if the reader never committed its offset.
+     */
+    public boolean hasPassed(long recordOffset, long watermarkNanos) {
+        return offset > recordOffset || releasedNanos > watermarkNanos;
+    }
+}

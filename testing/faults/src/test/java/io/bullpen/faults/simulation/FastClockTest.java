@@ -1,0 +1,144 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.ArrivalBounds;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RecordCursor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Producers whose clocks are ahead, on a topic that keeps their timestamps. */
+class FastClockTest extends ClusterFixture {
+    private static final long FIFTY_MINUTES = Duration.ofMinutes(50).toMillis();
+
+    FastClockTest() {
+        log.useCreateTime("events");
+    }
+
+    @Test
+    void recordsNothingForPunctualProducers() {
+        startCluster("off");
+        runFeed(8000);
+        long version = getCatalog().version();
+
+        runFeed(5000);
+
+        assertThat(getCatalog().version()).isEqualTo(version);
+    }
+
+    @Test
+    void rejectsARecordAndAgreesOnceTheClockHasPassedIt() {
+        startCluster("off");
+        runFeed(3000);
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runFeed(1000);
+        appendFastEvent(70_000);
+        runFeed(15_000);
+
+        cluster.getProcess("worker").kill();
+        cluster.restartNode("worker");
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(10_000);
+
+        assertOnlyRejected(1);
+        assertThat(countRecords("bullpen.results.history"))
+                .isEqualTo(countRecords("bullpen.results.totals"))
+                .isGreaterThan(570);
+    }
+
+    @Test
+    void rejectsAHeartbeat() {
+        startCluster("off");
+        runFeed(3000);
+        Instant time = Instant.ofEpochMilli(simulator.getEpochMillis() + FIFTY_MINUTES);
+        log.appendRecord(
+                new LogPartition("events", 0),
+                time.toEpochMilli(),
+                null,
+                null,
+                Map.of(RecordCursor.HEARTBEAT_HEADER, ByteSlice.ofUtf8(time.toString())));
+        runFeed(3000);
+
+        assertOnlyRejected(1);
+    }
+
+    @Test
+    void startsNewQueriesAtThePresent() {
+        startClusterWithoutQuery("off");
+        runFeed(1000);
+        appendFastEvent(FIFTY_MINUTES);
+        runFeed(1000);
+        execute("CREATE QUERY older AS " + TOTALS);
+        runFeed(6000);
+        appendFastEvent(FIFTY_MINUTES);
+        execute("CREATE QUERY newer AS " + TOTALS);
+        runFeed(4000);
+
+        assertOnlyRejected(1);
+        assertThat(countRecords("bullpen.results.older")).isGreaterThan(170);
+        assertThat(countRecords("bullpen.results.newer")).isGreaterThan(50);
+    }
+
+    @Test
+    void keepsOneBoundAndCurrentOutputWhileAProducerStaysAhead() {
+        startCluster("off");
+        runFeed(3000);
+        for (int round = 0; round < 200; round++) {
+            appendFastEvent(FIFTY_MINUTES);
+            runFeed(100);
+        }
+
+        assertThat(countRecords("bullpen.results.totals")).isGreaterThan(420);
+        assertOnlyRejected(200);
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(1);
+    }
+
+    @Test
+    void limitsTheBoundsAndTheHistoryOfAProducerJustBeyondTheSkew() {
+        startCluster("off");
+        int roundCount = ArrivalBounds.MAX_COUNT + 20;
+        runFeed(3000);
+        for (int round = 0; round < roundCount; round++) {
+            appendFastEvent(61_500);
+            runFeed(100);
+            simulator.runFor(1500);
+        }
+        assertThat(countRecords("bullpen.late.events")).isZero();
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(roundCount);
+        assertThatThrownBy(this::assertOutputEqualsReference).hasMessageContaining("cannot repeat the queries");
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(ArrivalBounds.MAX_COUNT);
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name = 'fast'");
+        runFeed(10_000);
+        assertThat(countRecords("bullpen.results.history")).isZero();
+    }
+
+    @Test
+    void rejectsNothingBecauseOneWorkerIsBehind() {
+        startCluster("off");
+        runFeed(3000);
+        cluster.getProcess("worker").setClockErrorMillis(-FIFTY_MINUTES);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(10_000);
+
+        assertOnlyRejected(0);
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSizeLessThan(10);
+    }
+
+    private void appendFastEvent(long clockErrorMillis) {
+        long timeMillis = simulator.getEpochMillis() + clockErrorMillis;
+        String row = "{\"name\":\"fast\",\"event_time\":%d}".formatted(timeMillis);
+        log.appendRecord(new LogPartition("events", 0), timeMillis, null, ByteSlice.ofUtf8(row), Map.of());
+    }
+
+    private void assertOnlyRejected(int expectedCount) {
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.late.events")).isZero();
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(expectedCount);
+    }
+}

@@ -1,0 +1,70 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A punctual producer buffers its records during an outage, and sends them a little after it. */
+class IdleTimeoutTest extends ClusterFixture {
+    private static final int RECONNECT_MILLIS = 2500;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3500, 8000, 30_000})
+    void doesNotCountAnOutageDuringWhichRequestsAreRetried(int outageMillis) {
+        startCluster("4 s");
+        runFeed(5000);
+        simulator.runFor(1200);
+
+        log.suspendRequests(outageMillis);
+        resumeFeedAfter(outageMillis + RECONNECT_MILLIS);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
+    void doesNotCountAPauseOfTheCoordinator() {
+        startCluster("4 s");
+        runFeed(5000);
+        simulator.runFor(1200);
+
+        cluster.getProcess("coordinator").pause(6000);
+        resumeFeedAfter(6000 + RECONNECT_MILLIS);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
+    void doesNotCountTheTimeDuringWhichTheReaderIsBehind() {
+        startCluster("4 s");
+        runFeed(5000);
+        cluster.getProcess("worker").delayRequests("events", 9000);
+        runFeed(1000);
+
+        resumeFeedAfter(8000 + RECONNECT_MILLIS);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
+    void advancesOneTimeoutAfterAnOutage() {
+        startCluster("4 s");
+        runFeed(5000);
+
+        log.suspendRequests(8000);
+        simulator.runFor(8000 + 9000);
+
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(100);
+    }
+
+    private void resumeFeedAfter(int delayMillis) {
+        simulator.runFor(delayMillis);
+        for (int ageMillis = delayMillis; ageMillis > 0; ageMillis -= 100) {
+            appendEvent(0, ageMillis);
+            appendEvent(1, ageMillis);
+        }
+        runFeed(3000);
+        assertOutputEqualsReference();
+    }
+}
