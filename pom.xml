@@ -9,6 +9,7 @@
 
   <modules>
     <module>core/data</module>
+    <module>core/functions</module>
     <module>core/plan</module>
     <module>core/environment</module>
     <module>core/catalog</module>
@@ -69,6 +70,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-data</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-functions</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-data</artifactId>
+      <artifactId>bullpen-functions</artifactId>
     </dependency>
   </dependencies>
 </project>

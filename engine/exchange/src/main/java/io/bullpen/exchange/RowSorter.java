@@ -2,11 +2,11 @@ package io.bullpen.exchange;
 
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.Runs;
-import io.bullpen.runtime.expression.VectorRows;
 import io.bullpen.runtime.state.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;

@@ -40,7 +40,7 @@ class ArchitectureTest {
                 .resideInAPackage("io.bullpen.reference..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage(listPackages("planner runtime exchange formats dataflow"))
+                .resideInAnyPackage(listPackages("functions planner runtime exchange formats dataflow"))
                 .check(CLASSES);
     }
 
@@ -60,7 +60,7 @@ class ArchitectureTest {
     void keepsThreadsAndClocksOutOfSimulatedCode() {
         noClasses()
                 .that()
-                .resideInAnyPackage(listPackages("planner runtime formats catalog dataflow cluster"))
+                .resideInAnyPackage(listPackages("functions planner runtime formats catalog dataflow cluster"))
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class)

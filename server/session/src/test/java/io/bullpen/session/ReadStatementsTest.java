@@ -90,6 +90,7 @@ class ReadStatementsTest extends SessionFixture {
             LEFT('héllo', 2), LEFT('ab', 5), RIGHT('héllo', 4), RIGHT('ab', 5); hé|ab|éllo|ab
             LPAD('7', 4, 'ab'), RPAD('7', 4, 'ab'), LPAD('hello', 2, '0'), RPAD('hello', 2, '0'); aba7|7aba|he|he
             SPLIT_PART('BRK.B', '.', 1), SPLIT_PART('BRK.B', '.', 3), SPLIT_PART('a--b--c', '--', 3); BRK||c
+            SPLIT_PART('a:', '::', 1), SPLIT_PART('a:::', '::', 2), SPLIT_PART(',,,,,,,,,j', ',', 10); a:|:|j
             CONCAT_WS('--', NULL, 'a', NULL, 1), STARTS_WITH('abc', 'ab'), STRPOS('abc', 'c'); a--1|t|3
             TRUNC(-2.75), TRUNCATE(2.759, 2), TRUNC(-1299, -2), TRUNC(-2.5E0), LOG2(8), ROUND(PI(), 2); -2|2.75|-1200|-2.0|3.0|3.14
             TRUNC(1.99999999::DECIMAL(38, 8), 8), TRUNC(1.99999999::DECIMAL(38, 8), 7); 1.99999999|1.9999999

@@ -120,9 +120,7 @@ record AggregateSyntax(
         };
         Expression argument = arguments.hasValue(0) || filter != null ? applyFilter(value, binder) : null;
         Expression result = registrar.apply(new AggregateCall("", function, argument, type));
-        return getName().startsWith("STDDEV")
-                ? ScalarFunctions.createCall(ScalarFunction.SQRT, SqlType.DOUBLE, result)
-                : result;
+        return getName().startsWith("STDDEV") ? LibraryCalls.buildCall(ScalarFunction.SQRT, result) : result;
     }
 
     /** Makes {@code value} NULL in the rows that FILTER excludes, which suits every function that skips NULLs. */

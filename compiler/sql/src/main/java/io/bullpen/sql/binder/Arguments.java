@@ -4,7 +4,9 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.sql.lexer.Intervals;
 import java.util.List;
+import java.util.Locale;
 
 /** The arguments of a call of the upper-case {@code function}. Each getter checks and converts one by 0-based index. */
 record Arguments(String function, List<Expression> values) {
@@ -61,6 +63,23 @@ record Arguments(String function, List<Expression> values) {
 
     int getIntConstant(int index, int minimum, int maximum) {
         return (int) Literals.requireInteger(values.get(index), describeArgument(index), minimum, maximum);
+    }
+
+    String getKeyword(int index, List<String> choices) {
+        String keyword = getConstant(index, SqlType.VARCHAR).toUpperCase(Locale.ROOT);
+        if (!choices.contains(keyword)) {
+            throw createValueError(index, keyword, "one of " + String.join(", ", choices));
+        }
+        return keyword;
+    }
+
+    long getUnitNanos(int index) {
+        String unit = getConstant(index, SqlType.VARCHAR);
+        Long nanos = Intervals.findUnitNanos(unit);
+        if (nanos == null) {
+            throw createValueError(index, unit, "a unit from NANOSECOND to WEEK");
+        }
+        return nanos;
     }
 
     QueryException createValueError(int index, String actual, String expected) {

@@ -2,17 +2,20 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.functions.TimeFunctions;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The functions that are abbreviations for others. They need no kernel in the engine and no case in the reference. */
 final class DerivedFunctions {
@@ -20,15 +23,15 @@ final class DerivedFunctions {
     private static final int MAX_FORMAT_LENGTH = 100;
     private static final int MAX_CONCATENATED_COUNT = 50;
 
-    /** Each skipped part doubles the size of the expression. */
-    private static final int MAX_PART_INDEX = 8;
+    private static final List<String> EXTRACT_UNITS = Stream.concat(
+                    TimeFunctions.EXTRACT_UNITS.stream(), Stream.of("DOW"))
+            .toList();
 
     /** The text of a TIMESTAMP(9), with the pattern letter of each digit. */
     private static final String TIMESTAMP_LAYOUT = "yyyy-MM-dd HH:mm:ss.SSSSSSSSS";
 
     private static final Pattern FORMAT_TOKEN = Pattern.compile("([A-Za-z])\\1*+|'(?:[^']|'')*+'|'|[^A-Za-z']+");
     private static final Pattern FORMAT_FIELD = Pattern.compile("yyyy|MM|dd|HH|mm|ss|S{1,9}");
-    private static final Literal ZERO = Literals.ofInt(0);
     private static final Literal ONE = Literals.ofInt(1);
 
     private DerivedFunctions() {}
@@ -40,6 +43,7 @@ final class DerivedFunctions {
                         arguments.requireCount(0);
                         yield Literal.of(Math.PI, SqlType.DOUBLE);
                     }
+                    case "LOG" -> buildLogarithm(arguments.requireCount(1, 2));
                     case "LOG2" ->
                         callFunction(
                                 "LOG",
@@ -53,18 +57,32 @@ final class DerivedFunctions {
                     case "STARTS_WITH" ->
                         Conditions.buildComparison(ScalarFunction.EQUAL, buildPosition(arguments.requireCount(2)), ONE);
                     case "LPAD", "RPAD" -> buildPadding(arguments.requireCount(2, 3));
-                    case "SPLIT_PART" -> buildPart(arguments.requireCount(3));
+                    case "BTRIM" -> buildTrim(arguments);
+                    case "ILIKE" -> buildCaseInsensitiveLike(arguments.requireCount(2, 3));
+                    case "CONCAT", "||" -> buildConcat(arguments.requireCount(1, ScalarFunctions.MAX_ARGUMENT_COUNT));
                     case "CONCAT_WS" -> buildSeparatedConcat(arguments.requireCount(2, MAX_CONCATENATED_COUNT));
+                    case "EXTRACT", "DATE_PART" ->
+                        buildExtract(arguments.requireCount(2).getKeyword(0, EXTRACT_UNITS), arguments.getTimestamp(1));
+                    case "YEAR", "QUARTER", "MONTH", "HOUR", "MINUTE", "SECOND" ->
+                        buildExtract(
+                                arguments.function(), arguments.requireCount(1).getTimestamp(0));
+                    case "DAYOFMONTH" ->
+                        buildExtract("DAY", arguments.requireCount(1).getTimestamp(0));
+                    case "DAYOFYEAR" ->
+                        buildExtract("DOY", arguments.requireCount(1).getTimestamp(0));
                     case "DAYOFWEEK" ->
-                        buildSum(
-                                callFunction(
-                                        "EXTRACT",
-                                        Literals.ofString("DOW"),
-                                        arguments.requireCount(1).getTimestamp(0)),
-                                ONE);
+                        buildSum(buildExtract("DOW", arguments.requireCount(1).getTimestamp(0)), ONE);
+                    case "TIMESTAMPADD" -> buildTimestampAddition(arguments.requireCount(3));
                     case "DATE_FORMAT" -> buildDateFormat(arguments.requireCount(2));
                     default -> null;
                 });
+    }
+
+    private static Expression buildLogarithm(Arguments arguments) {
+        Expression first = callFunction("LN", arguments.getDouble(0));
+        return arguments.hasValue(1)
+                ? Arithmetic.buildBinary(ScalarFunction.DIVIDE, "/", callFunction("LN", arguments.getDouble(1)), first)
+                : first;
     }
 
     private static Expression buildTruncation(Arguments arguments) {
@@ -108,18 +126,30 @@ final class DerivedFunctions {
                 : callFunction("CONCAT", text, padding);
     }
 
-    private static Expression buildPart(Arguments arguments) {
-        Literal delimiter = Literals.ofString(getNonEmptyConstant(arguments, 1));
-        // The appended delimiter ends the last part. After that part, the rest is empty and the position is 0.
-        Expression rest = callFunction("CONCAT", arguments.getString(0), delimiter);
-        for (int index = arguments.getIntConstant(2, 1, MAX_PART_INDEX); index > 1; index--) {
-            rest = callFunction(
-                    "SUBSTRING",
-                    rest,
-                    buildSum(callFunction("POSITION", delimiter, rest), callFunction("LENGTH", delimiter)));
+    private static Expression buildTrim(Arguments arguments) {
+        List<Expression> operands = new ArrayList<>(arguments.values());
+        operands.set(0, LibraryCalls.buildCall(ScalarFunction.LTRIM, arguments));
+        return LibraryCalls.buildCall(ScalarFunction.RTRIM, new Arguments(arguments.function(), operands));
+    }
+
+    private static Expression buildCaseInsensitiveLike(Arguments arguments) {
+        List<Expression> operands = new ArrayList<>(arguments.values());
+        operands.set(0, callFunction("LOWER", arguments.getString(0)));
+        operands.set(
+                1, Literals.ofString(arguments.getConstant(1, SqlType.VARCHAR).toLowerCase(Locale.ROOT)));
+        String escape = arguments.hasValue(2) ? arguments.getConstant(2, SqlType.VARCHAR) : "";
+        if (escape.codePoints().anyMatch(Character::isAlphabetic)) {
+            throw arguments.createValueError(2, escape, "an escape character that is not a letter");
         }
-        Expression length = buildDifference(callFunction("POSITION", delimiter, rest), ONE);
-        return callFunction("LEFT", rest, callFunction("GREATEST", length, ZERO));
+        return LibraryCalls.buildCall(ScalarFunction.LIKE, new Arguments(arguments.function(), operands));
+    }
+
+    /** Extends the library's concatenation of two strings to any count of values of any type. */
+    private static Expression buildConcat(Arguments arguments) {
+        return arguments.values().stream()
+                .map(value -> Coercions.castExplicitly(value, SqlType.VARCHAR))
+                .reduce((prefix, suffix) -> LibraryCalls.buildCall(ScalarFunction.CONCAT, prefix, suffix))
+                .orElseThrow();
     }
 
     /** Puts the separator before every value that is not NULL, and removes the first separator. */
@@ -131,6 +161,18 @@ final class DerivedFunctions {
                 .toArray(Expression[]::new);
         return callFunction(
                 "SUBSTRING", callFunction("CONCAT", parts), buildSum(callFunction("LENGTH", separator), ONE));
+    }
+
+    private static Expression buildExtract(String unit, Expression timestamp) {
+        return unit.equals("DOW")
+                ? callFunction("MOD", buildExtract("ISODOW", timestamp), Literals.ofInt(7))
+                : LibraryCalls.buildCall(ScalarFunction.EXTRACT, Literals.ofString(unit), timestamp);
+    }
+
+    private static Expression buildTimestampAddition(Arguments arguments) {
+        Expression interval =
+                Arithmetic.applyInterval(ScalarFunction.MULTIPLY, arguments.getValue(1), arguments.getUnitNanos(0));
+        return buildSum(arguments.getTimestamp(2), interval);
     }
 
     private static Expression buildDateFormat(Arguments arguments) {

@@ -82,12 +82,6 @@ final class TypeRules {
         };
     }
 
-    static SqlType deriveRoundType(SqlType type, int digitCount) {
-        return type.kind() != TypeKind.DECIMAL || digitCount >= type.scale()
-                ? type
-                : fitDecimal(countIntegerDigits(type) + 1, Math.max(digitCount, 0), type.scale());
-    }
-
     static SqlType deriveSumType(SqlType type) {
         return switch (type.kind()) {
             case DECIMAL -> SqlType.ofDecimal(MAX_PRECISION, type.scale());

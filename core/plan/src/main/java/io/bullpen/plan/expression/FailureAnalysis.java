@@ -18,10 +18,8 @@ final class FailureAnalysis {
         SqlType type = call.type();
         return switch (call.function()) {
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> false;
-            case AND, OR, NOT, IS_NULL, IN, CASE, COALESCE, SIGN, EXTRACT -> false;
+            case AND, OR, NOT, IS_NULL, IN, CASE, COALESCE -> false;
             case LEAST, GREATEST -> arguments.stream().anyMatch(argument -> canFailCast(argument, type));
-            case LIKE, UPPER, LOWER, CHAR_LENGTH, LTRIM, RTRIM, POSITION -> false;
-            case SQRT, EXP, LN, LOG10, POWER, ROUND, CONCAT, REPLACE, DATE_TRUNC, TIMESTAMP_DIFF -> true;
             case ADD, SUBTRACT, MULTIPLY ->
                 type.kind() != TypeKind.DECIMAL || canOverflowDecimal(call, arguments.get(0), arguments.get(1));
             case DIVIDE -> canFailDivision(type, arguments.get(0), arguments.get(1));
@@ -30,15 +28,9 @@ final class FailureAnalysis {
                                 .filter(divisor -> divisor.signum() != 0)
                                 .isEmpty()
                         || (canFailCast(arguments.get(0), type) && canFailCast(arguments.get(1), type));
-            case NEGATE, ABS -> isInteger(type) || canFailCast(arguments.getFirst(), type);
-            case FLOOR, CEIL ->
-                type.kind() == TypeKind.DECIMAL && !fitsDecimal(countIntegerDigits(arguments.getFirst()) + 1, 0, type);
+            case NEGATE -> isInteger(type) || canFailCast(arguments.getFirst(), type);
             case CAST -> canFailCast(arguments.getFirst(), type);
-            case SUBSTRING ->
-                arguments.size() > 2
-                        && findConstant(arguments.get(2))
-                                .filter(length -> length.signum() >= 0)
-                                .isEmpty();
+            default -> call.function().getDefinition().failureCondition().test(call.toFunctionCall());
         };
     }
 

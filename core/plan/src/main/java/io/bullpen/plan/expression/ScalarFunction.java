@@ -1,6 +1,14 @@
 package io.bullpen.plan.expression;
 
 import io.bullpen.data.Stored;
+import io.bullpen.functions.FunctionDefinition;
+import io.bullpen.functions.MathFunctions;
+import io.bullpen.functions.StringFunctions;
+import io.bullpen.functions.TimeFunctions;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scalar functions. Unless noted, a function is strict: an error argument yields that error, and otherwise a NULL
@@ -9,7 +17,10 @@ import io.bullpen.data.Stored;
  *
  * <p>A DOUBLE is always finite and never negative zero: decoders reject NaN and infinity, an infinite result is an
  * overflow, a NaN result is an invalid argument, and -0.0 becomes 0.0. So equal values have equal words.
- * Transcendental functions are those of {@link StrictMath}. Strings compare by UTF-8 bytes and count code points.
+ * Strings compare by UTF-8 bytes and count code points.
+ *
+ * <p>A constant with a {@link FunctionDefinition} is a library function. The others are operators, which the binder, the
+ * planner and the code generator treat individually.
  */
 public enum ScalarFunction {
     /** Adds numbers, or an INTERVAL (second argument) to a TIMESTAMP. */
@@ -63,66 +74,83 @@ public enum ScalarFunction {
     /** Converts to the call's type. Casts to an integer truncate toward zero, and casts to a TIMESTAMP round down. */
     @Stored("CAST")
     CAST,
-    @Stored("ABS")
-    ABS,
-    @Stored("SIGN")
-    SIGN,
-    @Stored("FLOOR")
-    FLOOR,
-    @Stored("CEIL")
-    CEIL,
-    /** Takes a number and a literal INT digit count, and rounds the exact value half up. */
-    @Stored("ROUND")
-    ROUND,
     /** Takes arguments of the call's type, or decimals of a lower scale. */
     @Stored("LEAST")
     LEAST,
     /** Takes the arguments of {@link #LEAST}. */
     @Stored("GREATEST")
     GREATEST,
+
+    @Stored("ABS")
+    ABS(MathFunctions.ABS),
+    @Stored("SIGN")
+    SIGN(MathFunctions.SIGN),
+    @Stored("FLOOR")
+    FLOOR(MathFunctions.FLOOR),
+    @Stored("CEIL")
+    CEIL(MathFunctions.CEIL),
+    @Stored("ROUND")
+    ROUND(MathFunctions.ROUND),
     @Stored("SQRT")
-    SQRT,
+    SQRT(MathFunctions.SQRT),
     @Stored("EXP")
-    EXP,
+    EXP(MathFunctions.EXP),
     @Stored("LN")
-    LN,
+    LN(MathFunctions.LN),
     @Stored("LOG10")
-    LOG10,
+    LOG10(MathFunctions.LOG10),
     @Stored("POWER")
-    POWER,
-    /** Takes a value, a literal pattern, and optionally a literal escape character. */
+    POWER(MathFunctions.POWER),
     @Stored("LIKE")
-    LIKE,
+    LIKE(StringFunctions.LIKE),
     @Stored("CONCAT")
-    CONCAT,
+    CONCAT(StringFunctions.CONCAT),
     @Stored("UPPER")
-    UPPER,
+    UPPER(StringFunctions.UPPER),
     @Stored("LOWER")
-    LOWER,
+    LOWER(StringFunctions.LOWER),
     @Stored("CHAR_LENGTH")
-    CHAR_LENGTH,
-    /** Takes a string, a 1-based start and optionally a length, as in standard SQL. A negative length is invalid. */
+    CHAR_LENGTH(StringFunctions.CHAR_LENGTH),
     @Stored("SUBSTRING")
-    SUBSTRING,
-    /** Takes a string and the set of characters to remove. */
+    SUBSTRING(StringFunctions.SUBSTRING),
     @Stored("LTRIM")
-    LTRIM,
-    /** Takes a string and the set of characters to remove. */
+    LTRIM(StringFunctions.LTRIM),
     @Stored("RTRIM")
-    RTRIM,
-    /** Takes a string, the text to find and its replacement. Empty text matches nowhere. */
+    RTRIM(StringFunctions.RTRIM),
     @Stored("REPLACE")
-    REPLACE,
-    /** Takes the text to find, then the string. Yields a 1-based index, or 0. */
+    REPLACE(StringFunctions.REPLACE),
     @Stored("POSITION")
-    POSITION,
-    /** Takes a literal unit (YEAR, QUARTER, MONTH, DAY, DOY, ISODOW, HOUR, MINUTE, SECOND, EPOCH) and a TIMESTAMP. */
+    POSITION(StringFunctions.POSITION),
+    @Stored("SPLIT_PART")
+    SPLIT_PART(StringFunctions.SPLIT_PART),
     @Stored("EXTRACT")
-    EXTRACT,
-    /** Takes a literal unit (YEAR, QUARTER, MONTH, DAY, HOUR, MINUTE, SECOND, MILLISECOND) and a TIMESTAMP. */
+    EXTRACT(TimeFunctions.EXTRACT),
     @Stored("DATE_TRUNC")
-    DATE_TRUNC,
-    /** Takes a literal INTERVAL, a start and an end. Yields the whole intervals between them, truncated toward zero. */
+    DATE_TRUNC(TimeFunctions.DATE_TRUNC),
     @Stored("TIMESTAMP_DIFF")
-    TIMESTAMP_DIFF
+    TIMESTAMP_DIFF(TimeFunctions.TIMESTAMP_DIFF);
+
+    @SuppressWarnings("ImmutableEnumChecker") // A definition holds only immutable lists and stateless functions.
+    private final @Nullable FunctionDefinition definition;
+
+    ScalarFunction() {
+        definition = null;
+    }
+
+    ScalarFunction(FunctionDefinition definition) {
+        this.definition = definition;
+    }
+
+    /** Returns the library function with the upper-case SQL {@code name}. */
+    public static Optional<ScalarFunction> findLibraryFunction(String name) {
+        return Arrays.stream(values())
+                .filter(function -> function.definition != null
+                        && function.definition.names().contains(name))
+                .findFirst();
+    }
+
+    /** Returns the definition of a library function. */
+    public FunctionDefinition getDefinition() {
+        return Objects.requireNonNull(definition, () -> this + " is an operator, which has no library definition");
+    }
 }

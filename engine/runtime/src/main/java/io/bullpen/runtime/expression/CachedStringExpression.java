@@ -1,6 +1,7 @@
 package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.runtime.ColumnReader;
 

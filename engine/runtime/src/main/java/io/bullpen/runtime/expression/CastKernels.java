@@ -5,6 +5,10 @@ import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
+import io.bullpen.functions.MathFunctions;
+import io.bullpen.functions.StrictKernel;
+import io.bullpen.functions.TimeFunctions;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -62,27 +66,17 @@ final class CastKernels {
             case VARCHAR -> createFormatter(source);
             case BOOLEAN ->
                 (arguments, row, result) ->
-                        VectorRows.setBoolean(result, row, NumericKernels.getSign(arguments[0], row) != 0);
-            case TIMESTAMP -> TimeKernels.createFixedTruncation(getUnitNanos(target));
+                        VectorRows.setBoolean(result, row, VectorRows.getSign(arguments[0], row) != 0);
+            case TIMESTAMP -> TimeFunctions.createFixedTruncation(getUnitNanos(target));
             case DOUBLE -> CastKernels::castExactToDouble;
-            case DECIMAL -> fromDouble ? CastKernels::castDoubleToDecimal : CastKernels::rescaleExact;
+            case DECIMAL -> fromDouble ? CastKernels::castDoubleToDecimal : MathFunctions::rescaleExact;
             case INT, BIGINT, INTERVAL ->
                 fromDouble
                         ? CastKernels::truncateDouble
                         : source.scale() > 0
-                                ? NumericKernels.createRounding(0, RoundingMode.DOWN)
-                                : CastKernels::rescaleExact;
+                                ? MathFunctions.createRounding(0, RoundingMode.DOWN)
+                                : MathFunctions::rescaleExact;
         };
-    }
-
-    private static void rescaleExact(Vector[] arguments, int row, Vector result) {
-        Vector number = arguments[0];
-        Decimals.rescale(
-                number.getHighWord(row),
-                number.getWords()[row],
-                number.getType().scale(),
-                result,
-                row);
     }
 
     private static void castExactToDouble(Vector[] arguments, int row, Vector result) {

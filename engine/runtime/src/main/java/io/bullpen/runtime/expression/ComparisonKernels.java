@@ -2,6 +2,8 @@ package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Decimals;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
+import io.bullpen.functions.StrictKernel;
 import java.util.function.IntPredicate;
 
 /** The functions that compare values of any type. */

@@ -1,6 +1,8 @@
 package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
+import io.bullpen.functions.Kernel;
 import java.util.Arrays;
 
 /** Three-valued logic, and the functions that may ignore a NULL or an error in an argument. */

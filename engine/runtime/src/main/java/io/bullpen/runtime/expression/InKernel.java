@@ -1,6 +1,8 @@
 package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
+import io.bullpen.functions.Kernel;
 import io.bullpen.plan.expression.Expression;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;

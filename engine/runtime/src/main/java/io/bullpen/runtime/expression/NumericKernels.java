@@ -2,21 +2,16 @@ package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Decimals;
 import io.bullpen.data.EvaluationError;
-import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
+import io.bullpen.functions.StrictKernel;
 import io.bullpen.plan.expression.Call;
-import java.math.RoundingMode;
 import java.util.function.DoubleBinaryOperator;
-import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
-import java.util.function.LongUnaryOperator;
 
 /** Arithmetic. Integers and timestamps are computed as decimals of scale 0, and so have the same overflow check. */
 final class NumericKernels {
-    /** No DOUBLE or DECIMAL has a digit this far from the decimal point. */
-    private static final int MAX_ROUNDING_DIGITS = 1100;
-
     private NumericKernels() {}
 
     private interface ExactOperation {
@@ -40,60 +35,6 @@ final class NumericKernels {
                 };
             default -> throw new IllegalArgumentException(call.function() + " is not an arithmetic operator");
         };
-    }
-
-    /** Multiplies a number by the factor that {@code factorOfSign} gives for its sign. */
-    static StrictKernel createSignChange(LongUnaryOperator factorOfSign) {
-        return (arguments, row, result) -> {
-            Vector number = arguments[0];
-            long factor = factorOfSign.applyAsLong(getSign(number, row));
-            if (number.getType().kind() == TypeKind.DOUBLE) {
-                VectorRows.setDouble(result, row, VectorRows.getDouble(number, row) * (double) factor);
-            } else {
-                int scale = number.getType().scale();
-                Decimals.multiply(
-                        number.getHighWord(row), number.getWords()[row], scale, factor >> 63, factor, 0, result, row);
-            }
-        };
-    }
-
-    static StrictKernel createSign() {
-        return (arguments, row, result) -> {
-            long sign = getSign(arguments[0], row);
-            if (result.getType().kind() == TypeKind.DOUBLE) {
-                VectorRows.setDouble(result, row, (double) sign);
-            } else {
-                Decimals.rescale(sign >> 63, sign, 0, result, row);
-            }
-        };
-    }
-
-    static StrictKernel createIntegerRounding(SqlType type, DoubleUnaryOperator doubleFunction, RoundingMode mode) {
-        return type.kind() == TypeKind.DOUBLE ? createDoubleFunction(doubleFunction) : createRounding(0, mode);
-    }
-
-    static StrictKernel createRounding(long digitCount, RoundingMode mode) {
-        int scale = Math.clamp(digitCount, -MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS);
-        return (arguments, row, result) -> VectorRows.setExact(
-                result, row, VectorRows.getExact(arguments[0], row).setScale(scale, mode));
-    }
-
-    static StrictKernel createDoubleFunction(DoubleUnaryOperator function) {
-        return (arguments, row, result) ->
-                VectorRows.setDouble(result, row, function.applyAsDouble(VectorRows.getDouble(arguments[0], row)));
-    }
-
-    static StrictKernel createPower() {
-        return (arguments, row, result) -> {
-            double base = VectorRows.getDouble(arguments[0], row);
-            VectorRows.setDouble(result, row, StrictMath.pow(base, VectorRows.getDouble(arguments[1], row)));
-        };
-    }
-
-    /** Returns -1, 0 or 1. The bits of a DOUBLE have the sign of its value, because it is never -0.0. */
-    static long getSign(Vector number, int row) {
-        long high = number.getHighWord(row);
-        return (high | number.getWords()[row]) == 0 ? 0 : (high >> 63) | 1;
     }
 
     private static StrictKernel createExact(ExactOperation operation) {

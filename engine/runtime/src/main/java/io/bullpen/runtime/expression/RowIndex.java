@@ -2,6 +2,7 @@ package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Hashing;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.data.VectorRows;
+
 /**
  * The functions that generated loops call, one for each {@link WordOperation}. None detects overflow. Most have no
  * branch, so that the JIT compiler can vectorize the loops. A condition is 0 or 1.
@@ -65,15 +67,15 @@ final class WordFunctions {
     }
 
     static long addDoubles(long left, long right) {
-        return toWord(Double.longBitsToDouble(left) + Double.longBitsToDouble(right));
+        return VectorRows.toWord(Double.longBitsToDouble(left) + Double.longBitsToDouble(right));
     }
 
     static long subtractDoubles(long left, long right) {
-        return toWord(Double.longBitsToDouble(left) - Double.longBitsToDouble(right));
+        return VectorRows.toWord(Double.longBitsToDouble(left) - Double.longBitsToDouble(right));
     }
 
     static long multiplyDoubles(long left, long right) {
-        return toWord(Double.longBitsToDouble(left) * Double.longBitsToDouble(right));
+        return VectorRows.toWord(Double.longBitsToDouble(left) * Double.longBitsToDouble(right));
     }
 
     static long isLessDouble(long left, long right) {
@@ -82,11 +84,6 @@ final class WordFunctions {
 
     /** Rounds once, provided that {@code unscaled} has at most 53 bits or {@code powerOfTen} is 1. */
     static long convertToDouble(long unscaled, long powerOfTen) {
-        return toWord((double) unscaled / (double) powerOfTen);
-    }
-
-    /** Returns the bits of {@code value}. Adding zero turns -0.0 into 0.0. */
-    static long toWord(double value) {
-        return Double.doubleToRawLongBits(value + 0.0);
+        return VectorRows.toWord((double) unscaled / (double) powerOfTen);
     }
 }

@@ -6,7 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
-import io.bullpen.runtime.expression.VectorRows;
+import io.bullpen.data.VectorRows;
 import io.bullpen.runtime.state.VectorCodec;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.AggregateFunction;
-import io.bullpen.runtime.expression.VectorRows;
 
 /** MIN, MAX or FIRST_VALUE of an unbounded frame. */
 final class RunningSelection extends FrameAccumulator.Persistent {

@@ -2,12 +2,12 @@ package io.bullpen.runtime.stateless;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.expression.RowSelector;
-import io.bullpen.runtime.expression.VectorRows;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 

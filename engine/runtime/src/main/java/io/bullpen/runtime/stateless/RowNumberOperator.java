@@ -2,6 +2,7 @@ package io.bullpen.runtime.stateless;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
@@ -9,7 +10,6 @@ import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.expression.VectorRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -86,6 +86,8 @@ final class StrictFunctions {
             case REPLACE ->
                 values -> TextValues.replaceText((String) values[0], (String) values[1], (String) values[2]);
             case POSITION -> values -> TextValues.findPosition((String) values[0], (String) values[1]);
+            case SPLIT_PART ->
+                values -> TextValues.selectPart((String) values[0], (String) values[1], (Long) values[2]);
             case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
             case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
             case TIMESTAMP_DIFF ->

@@ -66,6 +66,14 @@ final class TextValues {
         return target.isEmpty() ? text : joinTexts(List.of(text.split(Pattern.quote(target), -1)), replacement);
     }
 
+    static String selectPart(String text, String delimiter, long partIndex) {
+        return Pattern.compile(delimiter, Pattern.LITERAL)
+                .splitAsStream(text)
+                .skip(partIndex - 1)
+                .findFirst()
+                .orElse("");
+    }
+
     static long findPosition(String target, String text) {
         int index = text.indexOf(target);
         return index < 0 ? 0 : text.codePointCount(0, index) + 1L;

@@ -1,9 +1,10 @@
-package io.bullpen.runtime.expression;
+package io.bullpen.functions;
 
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 
 /** A function that yields the largest mark of its arguments, and is computed only for rows that have none. */
-interface StrictKernel extends Kernel {
+public interface StrictKernel extends Kernel {
     /** Writes a value or an error to {@code row} of {@code result}. */
     void computeRow(Vector[] arguments, int row, Vector result);
 

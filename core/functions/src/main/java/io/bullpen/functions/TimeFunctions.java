@@ -1,24 +1,51 @@
-package io.bullpen.runtime.expression;
+package io.bullpen.functions;
+
+import static io.bullpen.functions.FunctionDefinition.defineFunction;
+import static io.bullpen.functions.Parameter.Value.TIMESTAMP;
 
 import io.bullpen.data.Decimals;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import java.time.LocalDate;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalField;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /** Functions of UTC timestamps. The timestamp is the last argument. */
-final class TimeKernels {
+public final class TimeFunctions {
     private static final long MILLISECOND_NANOS = 1_000_000;
     private static final long SECOND_NANOS = 1000 * MILLISECOND_NANOS;
     private static final long MINUTE_NANOS = 60 * SECOND_NANOS;
     private static final long HOUR_NANOS = 60 * MINUTE_NANOS;
     private static final long DAY_NANOS = 24 * HOUR_NANOS;
 
-    private TimeKernels() {}
+    public static final List<String> EXTRACT_UNITS =
+            List.of("YEAR", "QUARTER", "MONTH", "DAY", "DOY", "ISODOW", "HOUR", "MINUTE", "SECOND", "EPOCH");
+    private static final List<String> TRUNCATION_UNITS =
+            List.of("YEAR", "QUARTER", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND", "MILLISECOND");
 
-    static StrictKernel createExtract(String unit) {
+    public static final FunctionDefinition EXTRACT = defineFunction("EXTRACT")
+            .withParameters(new Parameter.Keyword(EXTRACT_UNITS), TIMESTAMP)
+            .withResultType(SqlType.BIGINT)
+            .withoutFailures()
+            .buildWithKernel(call -> createExtract(call.getArgument(0).getText()));
+
+    public static final FunctionDefinition DATE_TRUNC = defineFunction("DATE_TRUNC")
+            .withParameters(new Parameter.Keyword(TRUNCATION_UNITS), TIMESTAMP)
+            .withResultType(arguments -> arguments.getLast().type())
+            .buildWithKernel(call -> createTruncation(call.getArgument(0).getText()));
+
+    /** Takes a unit, a start and an end. Yields the whole units between them, truncated toward zero. */
+    public static final FunctionDefinition TIMESTAMP_DIFF = defineFunction("TIMESTAMPDIFF")
+            .withParameters(new Parameter.IntervalUnit(), TIMESTAMP, TIMESTAMP)
+            .withResultType(SqlType.BIGINT)
+            .buildWithKernel(_ -> createDifference());
+
+    private TimeFunctions() {}
+
+    private static StrictKernel createExtract(String unit) {
         LongUnaryOperator extractor = switch (unit) {
             case "YEAR" -> nanos -> toDate(nanos).getYear();
             case "QUARTER" -> nanos -> toDate(nanos).get(IsoFields.QUARTER_OF_YEAR);
@@ -35,7 +62,7 @@ final class TimeKernels {
         return (arguments, row, result) -> result.getWords()[row] = extractor.applyAsLong(getNanos(arguments, row));
     }
 
-    static StrictKernel createTruncation(String unit) {
+    private static StrictKernel createTruncation(String unit) {
         return switch (unit) {
             case "YEAR" -> createCalendarTruncation(ChronoField.DAY_OF_YEAR);
             case "QUARTER" -> createCalendarTruncation(IsoFields.DAY_OF_QUARTER);
@@ -49,12 +76,12 @@ final class TimeKernels {
         };
     }
 
-    static StrictKernel createFixedTruncation(long unitNanos) {
+    public static StrictKernel createFixedTruncation(long unitNanos) {
         return (arguments, row, result) ->
                 storeProduct(Math.floorDiv(getNanos(arguments, row), unitNanos), unitNanos, result, row);
     }
 
-    static StrictKernel createDifference() {
+    private static StrictKernel createDifference() {
         return (arguments, row, result) -> {
             long start = arguments[1].getWords()[row];
             long end = arguments[2].getWords()[row];

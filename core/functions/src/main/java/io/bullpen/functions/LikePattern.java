@@ -1,4 +1,4 @@
-package io.bullpen.runtime.expression;
+package io.bullpen.functions;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;

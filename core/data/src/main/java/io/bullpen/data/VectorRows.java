@@ -1,12 +1,5 @@
-package io.bullpen.runtime.expression;
+package io.bullpen.data;
 
-import io.bullpen.data.ByteReader;
-import io.bullpen.data.ByteWriter;
-import io.bullpen.data.Decimals;
-import io.bullpen.data.EvaluationError;
-import io.bullpen.data.StringDictionary;
-import io.bullpen.data.TypeKind;
-import io.bullpen.data.Vector;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
@@ -73,7 +66,7 @@ public final class VectorRows {
     }
 
     /** Copies a value or a mark between vectors of one type. A string is added to the dictionary of {@code target}. */
-    static void copyRow(Vector source, int sourceRow, Vector target, int targetRow) {
+    public static void copyRow(Vector source, int sourceRow, Vector target, int targetRow) {
         long word = source.getWords()[sourceRow];
         if (source.getMark(sourceRow) != Vector.PRESENT) {
             target.setMark(targetRow, source.getMark(sourceRow));
@@ -85,28 +78,34 @@ public final class VectorRows {
     }
 
     /** Resets a vector that owns its dictionary, and replaces the dictionary if it is full. */
-    static void resetResult(Vector result, int capacity) {
+    public static void resetResult(Vector result, int capacity) {
         result.reset(capacity);
         if (hasFullDictionary(result)) {
             result.setDictionary(new StringDictionary());
         }
     }
 
-    static boolean hasFullDictionary(Vector vector) {
+    public static boolean hasFullDictionary(Vector vector) {
         return vector.getType().kind() == TypeKind.VARCHAR
                 && vector.getDictionary().isFull();
     }
 
-    static double getDouble(Vector vector, int row) {
+    public static double getDouble(Vector vector, int row) {
         return Double.longBitsToDouble(vector.getWords()[row]);
     }
 
-    static String getString(Vector vector, int row) {
+    public static String getString(Vector vector, int row) {
         return vector.getDictionary().getString((int) vector.getWords()[row]);
     }
 
+    /** Returns -1, 0 or 1. The bits of a DOUBLE have the sign of its value, because it is never -0.0. */
+    public static long getSign(Vector number, int row) {
+        long high = number.getHighWord(row);
+        return (high | number.getWords()[row]) == 0 ? 0 : (high >> 63) | 1;
+    }
+
     /** Returns the exact value of a number of any type. */
-    static BigDecimal getExact(Vector vector, int row) {
+    public static BigDecimal getExact(Vector vector, int row) {
         return vector.getType().kind() == TypeKind.DOUBLE
                 ? new BigDecimal(getDouble(vector, row))
                 : Decimals.toBigDecimal(
@@ -116,7 +115,7 @@ public final class VectorRows {
     }
 
     /** Stores {@code value} rounded to the numeric type of {@code result}, or an overflow. */
-    static void setExact(Vector result, int row, BigDecimal value) {
+    public static void setExact(Vector result, int row, BigDecimal value) {
         if (result.getType().kind() == TypeKind.DOUBLE) {
             setDouble(result, row, value.doubleValue());
         } else {
@@ -125,19 +124,24 @@ public final class VectorRows {
     }
 
     /** Stores {@code value}, or an error if it is not finite. */
-    static void setDouble(Vector result, int row, double value) {
+    public static void setDouble(Vector result, int row, double value) {
         if (Double.isFinite(value)) {
-            result.getWords()[row] = WordFunctions.toWord(value);
+            result.getWords()[row] = toWord(value);
         } else {
             setError(result, row, Double.isNaN(value) ? EvaluationError.INVALID_ARGUMENT : EvaluationError.OVERFLOW);
         }
     }
 
-    static void setBoolean(Vector result, int row, boolean value) {
+    /** Returns the bits of {@code value}. Adding zero turns -0.0 into 0.0. */
+    public static long toWord(double value) {
+        return Double.doubleToRawLongBits(value + 0.0);
+    }
+
+    public static void setBoolean(Vector result, int row, boolean value) {
         result.getWords()[row] = value ? 1 : 0;
     }
 
-    static void setError(Vector result, int row, EvaluationError error) {
+    public static void setError(Vector result, int row, EvaluationError error) {
         result.setMark(row, Vector.toMark(error));
     }
 
