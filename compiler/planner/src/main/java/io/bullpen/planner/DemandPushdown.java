@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Filter;
+import io.bullpen.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -73,13 +75,24 @@ final class DemandPushdown {
         }
     }
 
-    private DemandPushdown() {}
+    private DemandPushdown(List<PhysicalNode> nodes) {
+        nodes.forEach(node -> collectAggregateColumns(node.operator()));
+        deriveDemands(nodes);
+    }
 
     static List<PhysicalNode> insertFilters(List<PhysicalNode> nodes) {
-        DemandPushdown pushdown = new DemandPushdown();
-        nodes.forEach(node -> pushdown.collectAggregateColumns(node.operator()));
-        pushdown.deriveDemands(nodes);
-        return pushdown.enforceDemands(nodes);
+        return new DemandPushdown(nodes).enforceDemands(nodes);
+    }
+
+    /** Returns true if node {@code nodeId} receives, in plan {@code wide}, every key that it needs in plan {@code narrow}. */
+    static boolean coversDemand(PhysicalPlan wide, PhysicalPlan narrow, String nodeId) {
+        return deriveDemand(wide, nodeId)
+                .listMissingConjuncts(deriveDemand(narrow, nodeId))
+                .isEmpty();
+    }
+
+    private static Domain deriveDemand(PhysicalPlan plan, String nodeId) {
+        return Objects.requireNonNull(new DemandPushdown(plan.nodes()).inputDemandsByNodeId.get(nodeId));
     }
 
     private void collectAggregateColumns(PhysicalOperator operator) {

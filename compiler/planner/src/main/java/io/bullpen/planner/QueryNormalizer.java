@@ -59,9 +59,10 @@ final class QueryNormalizer {
     private QueryNormalizer(StandingQuery query) {
         this.query = query;
         StreamTable table = query.plan().findStream();
-        inputName = query.cohort() == StandingQuery.PRIMARY_COHORT
+        int cohort = Objects.requireNonNullElse(query.namingCohort(), query.cohort());
+        inputName = cohort == StandingQuery.PRIMARY_COHORT
                 ? table.name()
-                : Digest.createName("cohort", table.name(), query.cohort());
+                : Digest.createName("cohort", table.name(), cohort);
         scope = table.name();
         provided = StreamProperties.ofSource(table);
     }
@@ -142,7 +143,7 @@ final class QueryNormalizer {
                     bindCall(call.aggregate(), Digest.createName("frame", inputName, call, query.startNanos()));
             startedCalls.add(new StartedCall(new OverCall(named, call.frame(), call.alpha()), query.startNanos()));
         }
-        segments.add(new Segment.Over(input, inputName, startedCalls, sliced));
+        segments.add(new Segment.Over(input, deriveStateId(), startedCalls, sliced));
     }
 
     private void addAggregate(LogicalNode.WindowAggregate aggregate) {
@@ -159,7 +160,8 @@ final class QueryNormalizer {
                 bindColumn(aggregate.windowStart(), "window_start"), bindColumn(aggregate.windowEnd(), "window_end"));
         List<AggregateCall> namedCalls = new ArrayList<>();
         calls.forEach(call -> namedCalls.add(bindCall(call, Digest.createName("aggregate", scope, call))));
-        segments.add(new Segment.Aggregate(input, inputName, aggregate.window(), keys, bounds, namedCalls, twoPhase));
+        segments.add(
+                new Segment.Aggregate(input, deriveStateId(), aggregate.window(), keys, bounds, namedCalls, twoPhase));
         scope = inputName;
         if (query.startNanos() != Long.MIN_VALUE) {
             addComparison(
@@ -167,6 +169,11 @@ final class QueryNormalizer {
                     bounds.start(),
                     Literal.of(query.startNanos(), PhysicalOperator.TIME.type()));
         }
+    }
+
+    /** A resumed query has the column names of its earlier cohort, but must not share that cohort's operators. */
+    private String deriveStateId() {
+        return query.namingCohort() == null ? inputName : Digest.createName("resumed", inputName, query.cohort());
     }
 
     /** Rewrites everything that outlives an aggregation in terms of its key columns. */

@@ -34,12 +34,17 @@ public record QueryOptions(
     public static final QueryOptions DEFAULT =
             new QueryOptions(null, null, null, null, null, QueryLimits.DEFAULT, Collections.emptySortedMap());
 
-    private static final List<String> NAMES =
-            List.of("format", "start", "partitioning", "partitions", "retention", "max-state", "max-output-rate");
+    private static final List<String> NAMES = List.of(
+            "format", "start", "partitioning", "partitions", "retention", "max-state", "max-output-rate", "state");
     private static final List<String> RESUME_NAMES = List.of("start", "max-state", "max-output-rate");
     private static final Pattern SIZE = Pattern.compile("([1-9]\\d{0,5}) *([KMGT]?B)");
     private static final List<String> SIZE_UNITS = List.of("B", "KB", "MB", "GB", "TB");
     private static final int MAX_PARTITION_COUNT = 4_096;
+
+    /** Returns true if a replacement is to begin with empty state. */
+    public boolean discardsState() {
+        return written.containsKey("state");
+    }
 
     static QueryOptions readOptions(TokenCursor cursor) {
         return validateOptions(new OptionList(cursor, NAMES));
@@ -54,6 +59,10 @@ public record QueryOptions(
                 ? null
                 : options.findConstant(
                         "partitioning", Strategy.class, "'auto', 'key', 'two-phase', 'time' or 'single'");
+        var _ = options.findValue(
+                "state",
+                text -> text.equalsIgnoreCase("empty") ? text : null,
+                "'empty', or omit the option to keep the state");
         Token partitions = options.findToken("partitions");
         return new QueryOptions(
                 options.findFormat(),

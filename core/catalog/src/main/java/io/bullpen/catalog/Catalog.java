@@ -182,7 +182,7 @@ public record Catalog(
         List<QueryEntry> entries = listQueries(dataflowId);
         NavigableSet<Long> times = new TreeSet<>();
         for (QueryEntry entry : entries) {
-            times.add(entry.query().startNanos());
+            times.add(entry.getEntryNanos());
             times.add(entry.outputStartNanos());
             times.add(entry.endNanos());
         }
@@ -210,16 +210,22 @@ public record Catalog(
         return dataflow == null ? List.of() : dataflow.merges();
     }
 
-    /** Returns the queries in the plan of a dataflow at {@code timeNanos}. A merged query enters it at its merge. */
+    /** Returns the queries in the plan of a dataflow at {@code timeNanos}. */
     public List<StandingQuery> listRunningQueries(int dataflowId, long timeNanos) {
+        return listAssignedQueries(dataflowId, timeNanos).stream()
+                .filter(entry -> entry.runsAt(timeNanos))
+                .map(QueryEntry::query)
+                .toList();
+    }
+
+    /** Returns the queries that belong to a dataflow at {@code timeNanos}. A merged query does so from its merge. */
+    public List<QueryEntry> listAssignedQueries(int dataflowId, long timeNanos) {
         List<Integer> laterCohorts = listMerges(dataflowId).stream()
                 .filter(merge -> merge.timeNanos() > timeNanos)
                 .map(Merge::sourceId)
                 .toList();
         return listQueries(dataflowId).stream()
-                .filter(entry -> entry.runsAt(timeNanos)
-                        && !laterCohorts.contains(entry.query().cohort()))
-                .map(QueryEntry::query)
+                .filter(entry -> !laterCohorts.contains(entry.query().cohort()))
                 .toList();
     }
 

@@ -2,6 +2,8 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.ReadPosition;
@@ -10,18 +12,21 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
  * The partition in which writers commit their positions, and task 0 commits complete checkpoints. It has
- * one key per task and one per dataflow, so a {@link PositionSnapshot} does not grow with the number of queries.
+ * one key per task and one per dataflow, so a {@link PositionSnapshot} does not grow with the number of running queries.
  */
 public final class PositionLog {
     private static final Json JSON = Json.forStoredData(Progress.class);
@@ -53,8 +58,27 @@ public final class PositionLog {
             @Stored("generation") int generation,
             @Stored("checkpoint") Checkpoint checkpoint) implements Progress {}
 
+    /**
+     * One task's part of a {@link SavedState}, stored under the ID of the query.
+     *
+     * @param replayPoints those of the task's source partitions
+     */
+    @Stored("SavedPart")
+    public record SavedPart(
+            @Stored("generation") int generation,
+            @Stored("task") int task,
+            @Stored("taskCount") int taskCount,
+            @Stored("file") Checkpoint.StateFile file,
+            @Stored("replayPoints") List<SourcePoint> replayPoints)
+            implements Progress {}
+
     public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
-        String key = dataflowId + "/" + (progress instanceof WriterProgress writer ? writer.task() : "checkpoint");
+        String key = dataflowId + "/"
+                + switch (progress) {
+                    case WriterProgress writer -> writer.task();
+                    case SavedPart part -> part.task();
+                    case CheckpointProgress _ -> "checkpoint";
+                };
         // A snapshot keeps one record per key, and the replay points of thousands of partitions fit it only when
         // compressed.
         ByteSlice value = compressValue(JSON.encodeValue(progress));
@@ -78,6 +102,39 @@ public final class PositionLog {
         });
     }
 
+    /**
+     * Returns the state of {@code suspended}. Its dataflow must have a checkpoint after its end, which the last generation
+     * that wrote a part committed after all parts.
+     */
+    public static CompletableFuture<SavedState> readSavedState(
+            LogService log, Namespace namespace, QueryEntry suspended) {
+        int queryId = suspended.query().id();
+        return PositionSnapshot.readSnapshot(log, namespace).thenApply(snapshot -> {
+            NavigableMap<Integer, List<SavedPart>> partsByGeneration = snapshot.decodePayloads(queryId).stream()
+                    .map(value -> (SavedPart) JSON.decodeValue(decompressValue(value), Progress.class))
+                    .sorted(Comparator.comparingInt(SavedPart::task))
+                    .collect(Collectors.groupingBy(SavedPart::generation, TreeMap::new, Collectors.toList()));
+            List<SavedPart> parts = partsByGeneration.isEmpty()
+                    ? List.of()
+                    : partsByGeneration.lastEntry().getValue();
+            if (parts.isEmpty() || parts.size() != parts.getFirst().taskCount()) {
+                throw new QueryException(
+                        SqlState.DATA_CORRUPTED,
+                        "the position topic lists only %d parts of the saved state of query \"%s\"; resume it with 'start' = 'latest'"
+                                .formatted(parts.size(), suspended.query().name()));
+            }
+            return new SavedState(
+                    queryId,
+                    new Checkpoint(
+                            Position.atTime(suspended.endNanos()),
+                            parts.stream()
+                                    .flatMap(part -> part.replayPoints().stream())
+                                    .toList(),
+                            parts.stream().map(part -> List.of(part.file())).toList(),
+                            List.of()));
+        });
+    }
+
     private static Generation.Recovery computeRecovery(
             Generation generation, List<Progress> committed, List<QueryEntry> queries) {
         Generation.Recovery inherited = generation.recovery();
@@ -87,6 +144,7 @@ public final class PositionLog {
         Map<Integer, Position> positionsByTask = new HashMap<>();
         for (Progress progress : committed) {
             switch (progress) {
+                case SavedPart _ -> {}
                 case CheckpointProgress complete -> checkpoint = complete.checkpoint();
                 case WriterProgress writer -> {
                     positionsByTask.put(writer.task(), writer.position());

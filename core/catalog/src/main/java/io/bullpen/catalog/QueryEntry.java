@@ -8,12 +8,12 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of a query. It is in its dataflow's plan from its start time to {@code endNanos}. Replacing or resuming
- * a query adds a version with the same topic.
+ * One version of a query. Its results are those of its plan over the rows from its start time, and it writes those from
+ * {@code outputStartNanos} to {@code endNanos}. Replacing or resuming a query adds a version with the same topic.
  *
- * @param endNanos the cut at which it is dropped, replaced or suspended, or {@link #NO_END}
+ * @param endNanos the cut at which it is dropped, replaced or suspended, or {@link #NO_END} or {@link #PENDING_END}
  * @param options the {@code WITH} clause as written
- * @param outputStartNanos the event time below which it only builds state, because its predecessor has the output
+ * @param outputStartNanos the event time below which its predecessor has the output, or {@link #NO_OUTPUT}
  * @param startPoints for each partition, a point no later than its first row; empty for those of its dataflow
  * @param suspension why it has ended without a successor although it was not dropped, or null
  */
@@ -29,17 +29,71 @@ public record QueryEntry(
         @Stored("limits") QueryLimits limits,
         @Stored("outputStartNanos") long outputStartNanos,
         @Stored("startPoints") List<SourcePoint> startPoints,
-        @Stored("suspension") @Nullable String suspension)
+        @Stored("suspension") @Nullable String suspension,
+
+        @Stored(value = "transfer", defaultJson = StateTransfer.NONE_JSON)
+        StateTransfer transfer)
         implements CatalogChange {
     public static final long NO_END = Long.MAX_VALUE;
+
+    /** The end of a version that is no longer current, until the coordinator records its cut. */
+    public static final long PENDING_END = NO_END - 1;
+
+    /** The output start of a version that is rebuilding its state beside its predecessor, or ended before its output began. */
+    public static final long NO_OUTPUT = Long.MAX_VALUE;
 
     /** Returns true if this version is neither dropped nor succeeded by another. */
     public boolean isCurrent() {
         return endNanos == NO_END || suspension != null;
     }
 
+    public boolean hasRecordedEnd() {
+        return endNanos < PENDING_END;
+    }
+
+    public boolean hasOutput() {
+        return outputStartNanos != NO_OUTPUT;
+    }
+
+    public boolean isRebuilding() {
+        return endNanos == NO_END && !hasOutput();
+    }
+
+    /** Returns the event time at which it enters the plan. */
+    public long getEntryNanos() {
+        return Math.max(query.startNanos(), transfer.entryNanos());
+    }
+
     public boolean runsAt(long timeNanos) {
-        return query.startNanos() <= timeNanos && timeNanos < endNanos;
+        return getEntryNanos() <= timeNanos && timeNanos < endNanos;
+    }
+
+    public boolean isSavedAt(long timeNanos) {
+        return transfer.savedAtEnd() && timeNanos == endNanos;
+    }
+
+    /** Returns true if no recovery from a checkpoint at {@code checkpointNanos} runs this version or saves its state. */
+    public boolean isFinishedAt(long checkpointNanos) {
+        return hasRecordedEnd() && endNanos <= checkpointNanos && !isSavedAt(checkpointNanos);
+    }
+
+    /** Returns the change that ends it by {@code cutNanos}, which no step has passed, or removes it if it would never run. */
+    public CatalogChange endBy(long cutNanos) {
+        if (cutNanos <= getEntryNanos()) {
+            return new CatalogChange.RemoveQuery(query.id());
+        }
+        return cutNanos > endNanos
+                ? retire()
+                : withEnd(cutNanos, null).withState(query, transfer.withSavedAtEnd(false));
+    }
+
+    /** Returns this version as one that is not current. Unless it has an end, the coordinator records one later. */
+    public QueryEntry retire() {
+        return withEnd(Math.min(endNanos, PENDING_END), null);
+    }
+
+    public QueryEntry withStateSavedAtEnd() {
+        return withState(query, transfer.withSavedAtEnd(true));
     }
 
     public QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {
@@ -54,7 +108,56 @@ public record QueryEntry(
                 limits,
                 outputStartNanos,
                 startPoints,
-                newSuspension);
+                newSuspension,
+                transfer);
+    }
+
+    public QueryEntry withOutputStart(long newOutputStartNanos) {
+        return new QueryEntry(
+                query,
+                dataflowId,
+                endNanos,
+                topic,
+                sql,
+                owner,
+                options,
+                limits,
+                newOutputStartNanos,
+                startPoints,
+                suspension,
+                transfer);
+    }
+
+    public QueryEntry withState(StandingQuery newQuery, StateTransfer newTransfer) {
+        return new QueryEntry(
+                newQuery,
+                dataflowId,
+                endNanos,
+                topic,
+                sql,
+                owner,
+                options,
+                limits,
+                outputStartNanos,
+                startPoints,
+                suspension,
+                newTransfer);
+    }
+
+    public QueryEntry withDefinition(String newSql, SortedMap<String, String> newOptions, QueryLimits newLimits) {
+        return new QueryEntry(
+                query,
+                dataflowId,
+                endNanos,
+                topic,
+                newSql,
+                owner,
+                newOptions,
+                newLimits,
+                outputStartNanos,
+                startPoints,
+                suspension,
+                transfer);
     }
 
     QueryEntry withDataflow(int newDataflowId, List<SourcePoint> newStartPoints) {
@@ -69,6 +172,7 @@ public record QueryEntry(
                 limits,
                 outputStartNanos,
                 newStartPoints,
-                suspension);
+                suspension,
+                transfer);
     }
 }

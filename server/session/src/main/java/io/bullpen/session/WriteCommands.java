@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 /** The statements that change the catalog: blocking calls of a {@link CatalogEditor}, for one session. */
 final class WriteCommands {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
     private static final Duration QUERY_END_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterControl control;
@@ -69,7 +70,7 @@ final class WriteCommands {
     int createQueries(List<Statement.CreateQuery> statements) throws InterruptedException {
         awaitDroppedQueries(
                 entry -> entry.query().name().equals(statements.getFirst().name()));
-        return awaitChange(notices -> editor.createQueries(statements, user, notices));
+        return retryWhileInUse(notices -> editor.createQueries(statements, user, notices));
     }
 
     Result dropQuery(Statement.Drop statement) throws InterruptedException {
@@ -79,14 +80,7 @@ final class WriteCommands {
     }
 
     Result resumeQuery(Statement.ResumeQuery statement) throws InterruptedException {
-        waitUntil(() -> {
-            Catalog catalog = control.getCatalog();
-            QueryEntry entry = CatalogLookup.requireQuery(catalog, statement.name());
-            return entry.suspension() == null
-                    || control.getStatus().findCommittedNanos(CatalogLookup.getDataflow(catalog, entry))
-                            >= entry.endNanos();
-        });
-        awaitChange(notices -> editor.resumeQuery(statement, user, notices));
+        retryWhileInUse(notices -> editor.resumeQuery(statement, user, notices));
         return new Result.Completion("ALTER QUERY");
     }
 
@@ -186,6 +180,21 @@ final class WriteCommands {
                     catalog.queries().values().stream().filter(selected).toList();
             return entries.isEmpty() || !entries.stream().allMatch(entry -> isEnding(catalog, entry));
         });
+    }
+
+    /** Repeats a change that has to wait for the first checkpoint after a suspension. */
+    private <T> T retryWhileInUse(Function<Consumer<String>, CompletableFuture<T>> change) throws InterruptedException {
+        for (long attempt = 1; ; attempt++) {
+            try {
+                return awaitChange(change);
+            } catch (QueryException error) {
+                if (error.getState() != SqlState.OBJECT_IN_USE
+                        || attempt == QUERY_END_TIMEOUT.dividedBy(RETRY_INTERVAL)) {
+                    throw error;
+                }
+            }
+            Thread.sleep(RETRY_INTERVAL);
+        }
     }
 
     /** Returns after a timeout too, because the statement itself reports an unmet {@code condition}. */

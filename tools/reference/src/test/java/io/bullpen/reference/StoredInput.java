@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StateTransfer;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.QueryLimits;
@@ -88,7 +89,8 @@ public final class StoredInput {
                 QueryLimits.DEFAULT,
                 startNanos,
                 List.of(),
-                null));
+                null,
+                StateTransfer.NONE));
     }
 
     public void appendTrade(int partition, String symbol, int price, long timeMillis) {

@@ -4,6 +4,8 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query with the recorded decisions from which every task derives the same physical plan.
@@ -13,6 +15,7 @@ import io.bullpen.plan.table.DataFormat;
  * @param partitionCount the partitions of its result topic
  * @param cohort identifies the dataflow in which it started. Only queries of one cohort share state, so the state of
  *     two dataflows can be combined without a conflict.
+ * @param namingCohort if it has resumed from saved state, the cohort from which the column names in that state derive
  */
 public record StandingQuery(
         @Stored("id") int id,
@@ -23,7 +26,10 @@ public record StandingQuery(
         @Stored("placement") Placement placement,
         @Stored("format") DataFormat format,
         @Stored("partitionCount") int partitionCount,
-        @Stored("cohort") int cohort) {
+        @Stored("cohort") int cohort,
+
+        @Stored(value = "namingCohort", defaultJson = "null") @Nullable
+        Integer namingCohort) {
     public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
@@ -34,7 +40,8 @@ public record StandingQuery(
     public static final int MAX_RESULT_STRING_BYTES = 1 << 20;
 
     public StandingQuery withStrategy(Strategy newStrategy) {
-        return new StandingQuery(id, name, plan, startNanos, newStrategy, placement, format, partitionCount, cohort);
+        return new StandingQuery(
+                id, name, plan, startNanos, newStrategy, placement, format, partitionCount, cohort, namingCohort);
     }
 
     /** Creates a query of the primary cohort. */
@@ -46,15 +53,31 @@ public record StandingQuery(
             Strategy strategy,
             DataFormat format,
             int partitionCount) {
-        this(id, name, plan, startNanos, strategy, Placement.DEFAULT, format, partitionCount, PRIMARY_COHORT);
+        this(id, name, plan, startNanos, strategy, Placement.DEFAULT, format, partitionCount, PRIMARY_COHORT, null);
     }
 
     public StandingQuery withCohort(int newCohort) {
-        return new StandingQuery(id, name, plan, startNanos, strategy, placement, format, partitionCount, newCohort);
+        return withCohorts(newCohort, namingCohort);
+    }
+
+    /** Returns this query with the column names of the state that {@code saved} has written, in operators of its own cohort. */
+    public StandingQuery withColumnNamesOf(StandingQuery saved) {
+        return withCohorts(cohort, Objects.requireNonNullElse(saved.namingCohort, saved.cohort));
+    }
+
+    /** Returns this query in the operators of {@code other}, as far as their plans agree. */
+    public StandingQuery withOperatorsOf(StandingQuery other) {
+        return withCohorts(other.cohort, other.namingCohort);
+    }
+
+    private StandingQuery withCohorts(int newCohort, @Nullable Integer newNamingCohort) {
+        return new StandingQuery(
+                id, name, plan, startNanos, strategy, placement, format, partitionCount, newCohort, newNamingCohort);
     }
 
     public StandingQuery withPlacement(Placement newPlacement) {
-        return new StandingQuery(id, name, plan, startNanos, strategy, newPlacement, format, partitionCount, cohort);
+        return new StandingQuery(
+                id, name, plan, startNanos, strategy, newPlacement, format, partitionCount, cohort, namingCohort);
     }
 
     /**

@@ -6,8 +6,10 @@ import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -61,6 +63,19 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
+    public List<ByteSlice> writeQueryState(int queryId) {
+        return QueryStateFile.writeFile(listStatefulNodes(queryId));
+    }
+
+    @Override
+    public void restoreQueryState(int queryId, ByteSlice file) {
+        Iterator<ByteSlice> snapshots = QueryStateFile.readSnapshots(file).iterator();
+        for (StatefulNode node : listStatefulNodes(queryId)) {
+            node.restoreState(List.of(snapshots.next()), parts.taskIndex(), parts.taskCount());
+        }
+    }
+
+    @Override
     public TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows) {
         return new OperatorGraph(
                 new GraphBuilder(plan, referenceRows, parts.taskIndex(), parts.taskCount(), parts).buildGraph());
@@ -86,6 +101,15 @@ public final class OperatorGraph implements TaskGraph {
         Map<Integer, QueryUsage> usage = new TreeMap<>();
         parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage(queryCounts)));
         return usage;
+    }
+
+    /** Returns the nodes in the order in which the query's rows pass them. */
+    private List<StatefulNode> listStatefulNodes(int queryId) {
+        List<StatefulOperator> operators =
+                Objects.requireNonNull(parts.pathsByQuery().get(queryId)).statefulOperators();
+        return parts.statefulNodes().values().stream()
+                .filter(node -> operators.contains(node.getOperator()))
+                .toList();
     }
 
     private StageOutput finishStage(int stageIndex, Step step) {

@@ -21,7 +21,7 @@ import java.util.Map;
  * </pre>
  */
 final class StateFiles {
-    private static final int VERSION = 1;
+    static final int VERSION = 1;
     private static final int DELTA = 0;
     private static final int SNAPSHOT = 1;
     private static final int MIN_PIECE_BYTES = 1 << 20;
@@ -91,7 +91,7 @@ final class StateFiles {
         return extended;
     }
 
-    private static void checkVersion(long version) {
+    static void checkVersion(long version) {
         if (version != VERSION) {
             throw new QueryException(
                     SqlState.DATA_CORRUPTED,

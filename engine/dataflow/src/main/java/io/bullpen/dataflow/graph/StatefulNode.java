@@ -93,6 +93,12 @@ final class StatefulNode {
         }
     }
 
+    /** The operator's next delta would refer to this snapshot, so the next checkpoint takes a snapshot too. */
+    void writeUnscheduledSnapshot(ByteWriter target) {
+        operator.writeSnapshot(target);
+        remainingDeltaCount = 0;
+    }
+
     void restoreState(List<ByteSlice> snapshotAndDeltas, int taskIndex, int taskCount) {
         operator.restoreState(snapshotAndDeltas, Router.createKeyFilter(placement, keys, taskIndex, taskCount));
     }

@@ -36,6 +36,12 @@ public interface TaskGraph {
     /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, oldest first. */
     void restoreState(List<ByteSlice> stateFiles);
 
+    /** Returns a snapshot of the operators of one query, in pieces, after all stages have finished a cut. */
+    List<ByteSlice> writeQueryState(int queryId);
+
+    /** Adds this task's keys from what {@link #writeQueryState} returned in one task, for a query that had all this state. */
+    void restoreQueryState(int queryId, ByteSlice file);
+
     /** Moves the state to a graph for another plan or other reference rows, after all stages have finished a cut. */
     TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);
 

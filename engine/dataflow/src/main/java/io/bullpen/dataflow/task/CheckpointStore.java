@@ -1,7 +1,9 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -35,15 +38,38 @@ public final class CheckpointStore {
     private final String topic;
     private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
 
+    /** Each commits the state of a query that was suspended since the last checkpoint. */
+    private final Deque<Supplier<CompletableFuture<?>>> queryStateWrites = new ArrayDeque<>();
+
     CheckpointStore(TaskContext context, LogWriter writer) {
         this.context = context;
         this.writer = writer;
         topic = context.host().getNamespace().getCheckpointTopic(context.id().dataflowId());
     }
 
+    /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
+    void addQueryState(int queryId, List<ByteSlice> pieces, List<SourcePoint> replayPoints) {
+        Namespace namespace = context.host().getNamespace();
+        queryStateWrites.add(() -> commitFile(namespace.getCheckpointTopic(queryId), "saved", pieces)
+                .thenComposeAsync(
+                        file -> {
+                            var part = new PositionLog.SavedPart(
+                                    context.id().generation(),
+                                    context.id().index(),
+                                    context.getTaskCount(),
+                                    file,
+                                    replayPoints);
+                            return writer.commit(List.of(PositionLog.encodeProgress(namespace, queryId, part)));
+                        },
+                        context.scope()));
+    }
+
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
     CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, List<ByteSlice> pieces) {
-        return commitFile(Long.toString(step), pieces)
+        if (!queryStateWrites.isEmpty()) {
+            return queryStateWrites.remove().get().thenComposeAsync(_ -> writeFile(step, pieces), context.scope());
+        }
+        return commitFile(topic, Long.toString(step), pieces)
                 .thenApplyAsync(
                         file -> {
                             chain.addLast(file);
@@ -57,7 +83,7 @@ public final class CheckpointStore {
 
     /** Stores a list of state files, after this task's own state file is durable. */
     CompletableFuture<Checkpoint.StateFile> writeIndexFile(List<List<Checkpoint.StateFile>> taskStates) {
-        return commitFile("index", List.of(new StateIndex(taskStates).encodeIndex()));
+        return commitFile(topic, "index", List.of(new StateIndex(taskStates).encodeIndex()));
     }
 
     /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */
@@ -93,9 +119,10 @@ public final class CheckpointStore {
                                 LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
     }
 
-    private CompletableFuture<Checkpoint.StateFile> commitFile(String suffix, List<ByteSlice> pieces) {
+    private CompletableFuture<Checkpoint.StateFile> commitFile(
+            String fileTopic, String suffix, List<ByteSlice> pieces) {
         String name = context.id().generation() + "." + context.id().index() + "." + suffix;
-        LogPartition partition = new LogPartition(topic, context.id().index() % PARTITION_COUNT);
+        LogPartition partition = new LogPartition(fileTopic, context.id().index() % PARTITION_COUNT);
 
         long byteCount = pieces.stream().mapToLong(ByteSlice::length).sum();
         return commitPieces(

@@ -1,12 +1,17 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Merge;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SavedState;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.environment.Futures;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +31,8 @@ final class GraphSwitcher {
     private final CheckpointStore store;
     private final Runnable loadListener;
 
-    /** The chains of state files that the next graph restores. */
-    private final List<List<ByteSlice>> pendingState = new ArrayList<>();
+    /** Each restores state files that have been read into the next graph. */
+    private final List<Consumer<TaskGraph>> pendingRestores = new ArrayList<>();
 
     private @Nullable TaskGraph graph;
     private Phase phase = Phase.OUTDATED;
@@ -34,7 +40,7 @@ final class GraphSwitcher {
     private enum Phase {
         CURRENT,
         OUTDATED,
-        /** The state of merged dataflows is being read. */
+        /** The state of merged dataflows and resumed queries is being read. */
         LOADING,
         LOADED
     }
@@ -46,7 +52,7 @@ final class GraphSwitcher {
     }
 
     void addState(List<List<ByteSlice>> filesByTask) {
-        pendingState.addAll(filesByTask);
+        pendingRestores.add(next -> filesByTask.forEach(next::restoreState));
     }
 
     void markOutdated() {
@@ -61,43 +67,86 @@ final class GraphSwitcher {
         return Optional.ofNullable(graph);
     }
 
-    /** Builds the graph for the step from {@code start}, or returns false and calls the listener when it can. */
-    boolean trySwitchGraph(Catalog catalog, Position start) {
+    /**
+     * Builds the graph for the step from {@code start}, or returns false and calls the listener when it can.
+     *
+     * @param replayPoints this task's share of the replay points at {@code start}
+     */
+    boolean trySwitchGraph(Catalog catalog, Position start, List<SourcePoint> replayPoints) {
         if (phase == Phase.OUTDATED) {
-            loadMergedState(catalog, start);
+            loadState(catalog, start);
         }
         if (phase == Phase.LOADED) {
-            graph = buildGraph(catalog, start.timeNanos());
-            pendingState.forEach(graph::restoreState);
-            pendingState.clear();
+            switchGraph(catalog, start, replayPoints);
             phase = Phase.CURRENT;
         }
         return isCurrent();
     }
 
-    private void loadMergedState(Catalog catalog, Position start) {
-        List<CompletableFuture<List<List<ByteSlice>>>> reads = catalog
-                .listMerges(context.id().dataflowId())
-                .stream()
-                .filter(merge -> Position.atTime(merge.timeNanos()).equals(start))
-                .map(merge -> store.readOverlappingFiles(merge.sourceId(), Objects.requireNonNull(merge.checkpoint())))
-                .toList();
+    private void loadState(Catalog catalog, Position start) {
+        List<CompletableFuture<Void>> reads = new ArrayList<>();
+        for (Merge merge : catalog.listMerges(context.id().dataflowId())) {
+            if (Position.atTime(merge.timeNanos()).equals(start)) {
+                reads.add(store.readOverlappingFiles(merge.sourceId(), Objects.requireNonNull(merge.checkpoint()))
+                        .thenAcceptAsync(this::addState, context.scope()));
+            }
+        }
+        for (QueryEntry entry : listQueriesWithState(catalog, start)) {
+            SavedState source = entry.transfer().source();
+            if (source != null && source.checkpoint().position().equals(start)) {
+                reads.add(store.readOverlappingFiles(source.queryId(), source.checkpoint())
+                        .thenAcceptAsync(files -> addQueryState(entry.query().id(), files), context.scope()));
+            }
+        }
         phase = reads.isEmpty() ? Phase.LOADED : Phase.LOADING;
         if (phase == Phase.LOADING) {
-            context.scope().whenDone(Futures.collectAll(reads), states -> {
-                states.forEach(this::addState);
+            context.scope().whenDone(Futures.collectAll(reads), _ -> {
                 phase = Phase.LOADED;
                 loadListener.run();
             });
         }
     }
 
-    private TaskGraph buildGraph(Catalog catalog, long timeNanos) {
+    private void addQueryState(int queryId, List<List<ByteSlice>> filesByTask) {
+        pendingRestores.add(next -> filesByTask.forEach(files -> next.restoreQueryState(queryId, files.getFirst())));
+    }
+
+    /**
+     * After a recovery or a merge at {@code start}, a query that is suspended there has its state only in the files that
+     * have been read. So it is saved from an intermediate graph, which runs no step.
+     */
+    private void switchGraph(Catalog catalog, Position start, List<SourcePoint> replayPoints) {
+        long timeNanos = start.timeNanos();
+        List<QueryEntry> entries = listQueriesWithState(catalog, start);
+        TaskGraph complete =
+                replaceGraph(catalog, entries.stream().map(QueryEntry::query).toList(), timeNanos);
+        pendingRestores.forEach(restore -> restore.accept(complete));
+        pendingRestores.clear();
+        List<Integer> suspendedIds = entries.stream()
+                .filter(entry -> entry.isSavedAt(timeNanos))
+                .map(entry -> entry.query().id())
+                .toList();
+        if (!suspendedIds.isEmpty()) {
+            suspendedIds.forEach(id -> store.addQueryState(id, complete.writeQueryState(id), replayPoints));
+            replaceGraph(catalog, catalog.listRunningQueries(context.id().dataflowId(), timeNanos), timeNanos);
+        }
+    }
+
+    private List<QueryEntry> listQueriesWithState(Catalog catalog, Position start) {
+        long timeNanos = start.timeNanos();
+        return catalog.listAssignedQueries(context.id().dataflowId(), timeNanos).stream()
+                .filter(entry -> entry.runsAt(timeNanos)
+                        || (entry.isSavedAt(timeNanos) && start.equals(Position.atTime(timeNanos))))
+                .toList();
+    }
+
+    private TaskGraph replaceGraph(Catalog catalog, List<StandingQuery> queries, long timeNanos) {
         PlanCache cache = context.host().getPlanCache();
-        PhysicalPlan plan = cache.getPlan(catalog, context.dataflow(), timeNanos);
-        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, context.dataflow(), timeNanos);
-        return graph == null
+        PhysicalPlan plan = cache.getPlan(catalog, context.dataflow(), queries, timeNanos);
+        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
+        graph = graph == null
                 ? OperatorGraph.create(plan, referenceRows, context.id().index(), context.getTaskCount())
                 : graph.switchPlan(plan, referenceRows);
+        return graph;
     }
 }

@@ -33,25 +33,26 @@ public final class PlanCache {
      */
     public void warmUp(Catalog catalog) {
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), LATEST_NANOS);
             var _ = OperatorGraph.create(
-                    getPlan(catalog, dataflow, LATEST_NANOS),
-                    getReferenceRows(catalog, dataflow, LATEST_NANOS),
+                    getPlan(catalog, dataflow, queries, LATEST_NANOS),
+                    getReferenceRows(catalog, queries, LATEST_NANOS),
                     /* taskIndex= */ 0,
                     /* taskCount= */ 1);
         }
     }
 
-    synchronized PhysicalPlan getPlan(Catalog catalog, DataflowEntry dataflow, long timeNanos) {
+    synchronized PhysicalPlan getPlan(
+            Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries, long timeNanos) {
         StreamTable table = catalog.getStream(dataflow.table()).table();
-        List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), timeNanos);
         PlanChoices choices = catalog.getPlan(dataflow.id()).getChoices(timeNanos);
         return computeIfAbsent(
                 plans, new PlanInputs(table, queries, choices), _ -> Planner.buildPlan(table, queries, choices));
     }
 
-    /** Returns the versions, at {@code timeNanos}, of the reference tables that the running queries join. */
-    synchronized Map<String, ReferenceRows> getReferenceRows(Catalog catalog, DataflowEntry dataflow, long timeNanos) {
-        List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), timeNanos);
+    /** Returns the versions, at {@code timeNanos}, of the reference tables that {@code queries} join. */
+    synchronized Map<String, ReferenceRows> getReferenceRows(
+            Catalog catalog, List<StandingQuery> queries, long timeNanos) {
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
         for (ReferenceEntry entry : catalog.listJoinedTables(queries)) {
             List<ReferenceEntry.Change> applied = entry.changes().stream()

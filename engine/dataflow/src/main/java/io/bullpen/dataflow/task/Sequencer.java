@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.Position;
 import io.bullpen.plan.logical.TimeRequirements;
 import io.bullpen.plan.physical.PlanChoices;
@@ -8,8 +9,10 @@ import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,11 @@ final class Sequencer {
 
     /** True if the plan at {@code lastEnd} has changed since the step that ended there was announced. */
     private boolean planOutdated;
+
+    private Set<Long> suspensionTimes = Set.of();
+
+    /** True while the tasks hold the state of a suspended query, which the next checkpoint stores. */
+    private boolean holdsSuspendedState;
 
     private boolean checkpointRequested;
     private long heldVersion = -1;
@@ -73,6 +81,10 @@ final class Sequencer {
         catalog = newCatalog;
         stop = Position.atTime(catalog.findStopNanos(context.id().dataflowId()));
         cutTimes = catalog.listCutTimes(context.id().dataflowId());
+        suspensionTimes = catalog.listQueries(context.id().dataflowId()).stream()
+                .filter(entry -> entry.transfer().savedAtEnd())
+                .map(QueryEntry::endNanos)
+                .collect(Collectors.toSet());
         TimeRequirements requirements =
                 TimeRequirements.combine(catalog.listQueries(context.id().dataflowId()).stream()
                         .map(entry -> entry.query().plan().getTimeRequirements())
@@ -158,9 +170,9 @@ final class Sequencer {
         return requiresWholeTimestamps ? Position.atTime(limit.timeNanos() + 1) : limit;
     }
 
-    /** A pending merge needs a checkpoint at once. */
+    /** A pending merge and a suspension need a checkpoint at once. */
     private boolean isCheckpointDue(Position end) {
-        if (end.equals(stop) && !context.dataflow().primary()) {
+        if (holdsSuspendedState || (end.equals(stop) && !context.dataflow().primary())) {
             return checkpoints.isDue(end, 0);
         }
         return checkpoints.isDue(
@@ -183,9 +195,11 @@ final class Sequencer {
         boolean planChange =
                 planOutdated || (end.timeNanos() > lastEnd.timeNanos() && cutTimes.contains(end.timeNanos()));
         planOutdated = false;
+        holdsSuspendedState |= end.isAbove(lastEnd) && suspensionTimes.contains(lastEnd.timeNanos());
         boolean checkpoint = isCheckpointDue(end);
         if (checkpoint) {
             checkpoints.openCheckpoint(end);
+            holdsSuspendedState = false;
             checkpointRequested = false;
         }
         lastStep++;

@@ -35,6 +35,10 @@ final class StepRunner {
     private Catalog catalog;
 
     private Position announcedEnd;
+
+    /** This task's share of the replay points after {@code finishedStep}. */
+    private List<SourcePoint> finishedReplayPoints;
+
     private long finishedStep;
     private long finishedStepBytes;
     private boolean runScheduled;
@@ -56,6 +60,9 @@ final class StepRunner {
         graphs = new GraphSwitcher(context, store, this::scheduleRun);
 
         announcedEnd = context.getCheckpoint().position();
+        finishedReplayPoints = context.id().index() == TaskContext.SEQUENCER_TASK
+                ? context.getCheckpoint().replayPoints()
+                : List.of();
         shuffle = new Shuffle(context, this::onStageInput);
     }
 
@@ -158,7 +165,8 @@ final class StepRunner {
         if (graphs.isCurrent() || start.equals(step.getInterval().end())) {
             return true;
         }
-        return step.getAnnouncement().step() == finishedStep + 1 && graphs.trySwitchGraph(catalog, start);
+        return step.getAnnouncement().step() == finishedStep + 1
+                && graphs.trySwitchGraph(catalog, start, finishedReplayPoints);
     }
 
     private void runStage(PendingStep step) {
@@ -194,6 +202,7 @@ final class StepRunner {
     private void finishStep(PendingStep step) {
         finishedStep = step.getAnnouncement().step();
         finishedStepBytes = step.getByteCount();
+        finishedReplayPoints = step.getReplayPoints();
         pendingSteps.remove(finishedStep);
         context.addToMetric(TaskMetric.STEPS, 1);
         CompletableFuture<Void> outputCommitted =

@@ -205,10 +205,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new ArrivalRecorder(this, environment.log(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
         new DataflowMerger(this, environment, latency, newTerm).start();
-        new QueryLimiter(this, newTerm).start();
+        new QueryLimiter(this, environment, newTerm).start();
+        new QuerySwitcher(this, newTerm).start();
         new QueryCollector(this, newTerm).start();
         new CatalogCompactor(this, catalogLog, newTerm).start();
-        new StorageCollector(environment, writer, newTerm).start();
+        new StorageCollector(environment, writer, this::getStatus, newTerm).start();
     }
 
     private void retryLater(Throwable failure, Runnable action) {

@@ -11,6 +11,7 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.data.Position;
 import io.bullpen.environment.Scope;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -178,7 +179,13 @@ final class DataflowMerger {
         LOGGER.info("Canceling the merge of dataflow {} into dataflow {}", merge.sourceId(), primary.id());
         nextAttemptMillis = term.getElapsedMillis() + (FIRST_BACKOFF_MILLIS << (2 * countDoublings()));
         failureCount++;
-        return removeMerge(primary, merge);
+        boolean committed = control.getStatus().findCommittedNanos(primary) >= merge.timeNanos();
+        return control.recordChanges(catalog -> {
+            List<CatalogChange> changes =
+                    new ArrayList<>(committed ? QuerySwitcher.listSwitchesAt(catalog, primary.id(), merge) : List.of());
+            changes.add(new DataflowChange.RemoveMerge(merge.sourceId()).forDataflow(primary.id()));
+            return changes;
+        });
     }
 
     /** The source needs no fence: its output up to the checkpoint is committed, and it starts no further step. */

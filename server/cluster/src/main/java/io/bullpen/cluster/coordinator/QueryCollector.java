@@ -60,19 +60,20 @@ final class QueryCollector {
 
     private Predicate<QueryEntry> selectNeeded(Catalog catalog) {
         Map<Integer, Long> checkpointTimes = new HashMap<>();
-        // A failed dataflow writes nothing more.
-        catalog.dataflows()
-                .forEach((id, dataflow) -> checkpointTimes.put(
-                        id,
-                        dataflow.error() != null
-                                ? Long.MAX_VALUE
-                                : control.getStatus().findCheckpoint(dataflow).timeNanos()));
-        Predicate<QueryEntry> unfinished = entry -> entry.isCurrent()
-                || entry.endNanos() > checkpointTimes.getOrDefault(entry.dataflowId(), Long.MIN_VALUE);
+        catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.error() == null)
+                .forEach(dataflow -> checkpointTimes.put(
+                        dataflow.id(),
+                        control.getStatus().findCheckpoint(dataflow).timeNanos()));
+        Predicate<QueryEntry> unfinished = entry -> {
+            // A failed dataflow has no time here, because it writes nothing more.
+            Long checkpointNanos = checkpointTimes.get(entry.dataflowId());
+            return entry.isCurrent() || (checkpointNanos != null && !entry.isFinishedAt(checkpointNanos));
+        };
         Set<String> topicsInUse = catalog.queries().values().stream()
                 .filter(unfinished)
                 .map(QueryEntry::topic)
                 .collect(Collectors.toSet());
-        return entry -> topicsInUse.contains(entry.topic());
+        return unfinished.or(entry -> entry.hasOutput() && topicsInUse.contains(entry.topic()));
     }
 }

@@ -1,15 +1,19 @@
 package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.StandingQuery;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,6 +32,7 @@ final class QueryLimiter {
     private static final int RATE_INTERVAL_SECONDS = 10;
 
     private final ClusterControl control;
+    private final NodeEnvironment environment;
     private final Scope term;
     private final Map<Integer, OutputSample> baselinesByDataflow = new HashMap<>();
 
@@ -42,49 +47,61 @@ final class QueryLimiter {
         }
     }
 
-    QueryLimiter(ClusterControl control, Scope term) {
+    QueryLimiter(ClusterControl control, NodeEnvironment environment, Scope term) {
         this.control = control;
+        this.environment = environment;
         this.term = term;
     }
 
     void start() {
-        term.repeatWithDelay(POLL_MILLIS, () -> {
-            Catalog catalog = control.getCatalog();
-            ClusterStatus status = control.getStatus();
-            baselinesByDataflow.keySet().retainAll(catalog.dataflows().keySet());
-            Map<Integer, String> workerViolations = new TreeMap<>();
-            status.workers().stream()
-                    .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
-                    .forEach(worker -> workerViolations.putAll(WorkerStateLimit.findViolations(worker, catalog)));
-            return Futures.collectAll(catalog.dataflows().values().stream()
-                    .filter(status::isRunning)
-                    .flatMap(dataflow -> findViolations(
-                                    catalog.listQueries(dataflow.id()), status.listTasks(dataflow), workerViolations)
-                            .entrySet()
-                            .stream()
-                            .map(violation -> suspendQuery(dataflow.id(), violation.getKey(), violation.getValue())))
-                    .toList());
-        });
+        term.repeatWithDelay(POLL_MILLIS, this::enforceLimits);
+    }
+
+    private CompletableFuture<?> enforceLimits() {
+        Catalog catalog = control.getCatalog();
+        ClusterStatus status = control.getStatus();
+        baselinesByDataflow.keySet().retainAll(catalog.dataflows().keySet());
+        Map<Integer, String> violations = new TreeMap<>();
+        status.workers().stream()
+                .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
+                .forEach(worker -> violations.putAll(WorkerStateLimit.findViolations(
+                        worker, id -> predictSuspension(id).isPresent())));
+        catalog.dataflows().values().stream()
+                .filter(status::isRunning)
+                .forEach(dataflow -> violations.putAll(
+                        findViolations(catalog.listQueries(dataflow.id()), status.listTasks(dataflow))));
+        return Futures.collectAll(violations.entrySet().stream()
+                .flatMap(violation -> predictSuspension(violation.getKey()).stream()
+                        .filter(suspension -> status.isRunning(getDataflow(suspension.violator())))
+                        .map(suspension -> suspendQuery(suspension, violation.getValue())))
+                .toList());
+    }
+
+    /** Plans a suspension at the committed time, which needs no hold. */
+    private Optional<QuerySuspension> predictSuspension(int queryId) {
+        Catalog catalog = control.getCatalog();
+        return Optional.ofNullable(catalog.queries().get(queryId))
+                .flatMap(entry -> QuerySuspension.planSuspension(
+                        catalog,
+                        entry.dataflowId(),
+                        queryId,
+                        control.getStatus().findCommittedNanos(getDataflow(entry))));
+    }
+
+    private DataflowEntry getDataflow(QueryEntry entry) {
+        return Objects.requireNonNull(control.getCatalog().dataflows().get(entry.dataflowId()));
     }
 
     /**
      * Returns reasons by query ID. A shared operator counts for each of its queries, so only the newest query with too
      * much state is suspended. The next is considered once the tasks run without that one.
      */
-    private Map<Integer, String> findViolations(
-            List<QueryEntry> queries, List<TaskStatus> tasks, Map<Integer, String> workerViolations) {
+    private Map<Integer, String> findViolations(List<QueryEntry> queries, List<TaskStatus> tasks) {
         Map<Integer, String> violations = findRateViolations(queries, tasks);
-        violations.putAll(workerViolations);
         tasks.stream()
                 .flatMap(task -> task.diagnostics().stateViolations().entrySet().stream())
                 .max(Map.Entry.comparingByKey())
                 .ifPresent(newest -> violations.put(newest.getKey(), newest.getValue()));
-        violations
-                .keySet()
-                .retainAll(queries.stream()
-                        .filter(entry -> entry.endNanos() == QueryEntry.NO_END)
-                        .map(entry -> entry.query().id())
-                        .toList());
         return violations;
     }
 
@@ -116,14 +133,28 @@ final class QueryLimiter {
         return violations;
     }
 
-    private CompletableFuture<Catalog> suspendQuery(int dataflowId, int queryId, String reason) {
-        return control.recordAtCut(dataflow -> dataflow.id() == dataflowId, (catalog, cutNanos) -> {
-            QueryEntry entry = catalog.queries().get(queryId);
-            if (entry == null || entry.dataflowId() != dataflowId || entry.endNanos() != QueryEntry.NO_END) {
-                return List.of();
-            }
-            LOGGER.warn("Suspending query {}: {}", entry.query().name(), reason);
-            return List.of(entry.withEnd(Math.max(cutNanos, entry.query().startNanos()), reason));
-        });
+    /** Creates the topic for the state first, so that the dataflow does not wait for that. */
+    private CompletableFuture<Catalog> suspendQuery(QuerySuspension predicted, String reason) {
+        int dataflowId = predicted.violator().dataflowId();
+        StandingQuery query = predicted.violator().query();
+        return predicted
+                .findSavedId()
+                .map(id -> SystemTopics.createCheckpointTopic(environment.log(), environment.namespace(), id))
+                .orElseGet(CompletableFuture::allOf)
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        LOGGER.warn("Cannot save the state of query {}: {}", query.name(), failure.getMessage());
+                    }
+                    return failure == null;
+                })
+                .thenCompose(hasTopic -> control.recordAtCut(
+                        dataflow -> dataflow.id() == dataflowId,
+                        (catalog, cutNanos) -> QuerySuspension.planSuspension(catalog, dataflowId, query.id(), cutNanos)
+                                .filter(actual -> actual.findSavedId().equals(predicted.findSavedId()))
+                                .map(actual -> {
+                                    LOGGER.warn("Suspending query {}: {}", query.name(), reason);
+                                    return actual.listChanges(reason, hasTopic);
+                                })
+                                .orElse(List.of())));
     }
 }

@@ -1,8 +1,12 @@
 package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionSnapshot;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.SavedState;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
@@ -12,11 +16,12 @@ import io.bullpen.environment.log.RecordChunk;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the position topic short, and deletes the storage of dataflows that no recovery can read again. */
+/** Keeps the position topic short, and deletes the checkpoints and saved state that nothing can read again. */
 final class StorageCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageCollector.class);
     private static final int POLL_MILLIS = 1000;
@@ -29,18 +34,20 @@ final class StorageCollector {
     private final LogService log;
     private final Namespace namespace;
     private final CatalogWriter writer;
+    private final Supplier<ClusterStatus> status;
     private final Scope term;
 
-    /** The dataflows that this leader has seen, and whose storage it has not deleted. */
+    /** The dataflows and suspended queries that this leader has seen, and whose storage it has not deleted. */
     private final Set<Integer> knownIds = new TreeSet<>();
 
     /** Zero at first, so that a new leader deletes what its predecessor has left. */
     private long maxOffsetCount;
 
-    StorageCollector(NodeEnvironment environment, CatalogWriter writer, Scope term) {
+    StorageCollector(NodeEnvironment environment, CatalogWriter writer, Supplier<ClusterStatus> status, Scope term) {
         log = environment.log();
         namespace = environment.namespace();
         this.writer = writer;
+        this.status = status;
         this.term = term;
     }
 
@@ -58,10 +65,7 @@ final class StorageCollector {
 
     private CompletableFuture<Void> collectStorage(OffsetRange positionOffsets) {
         Catalog catalog = writer.getCatalog();
-        Set<Integer> usedIds = new TreeSet<>(catalog.dataflows().keySet());
-        catalog.dataflows()
-                .values()
-                .forEach(dataflow -> dataflow.merges().forEach(merge -> usedIds.add(merge.sourceId())));
+        Set<Integer> usedIds = listUsedIds(catalog);
         knownIds.addAll(usedIds);
         if (usedIds.containsAll(knownIds) && positionOffsets.end() - positionOffsets.start() <= maxOffsetCount) {
             return CompletableFuture.allOf();
@@ -72,9 +76,33 @@ final class StorageCollector {
                             Set<Integer> unusedIds = new TreeSet<>(knownIds);
                             unusedIds.addAll(snapshot.listKeys().keySet());
                             unusedIds.removeIf(id -> usedIds.contains(id) || id >= catalog.nextId());
+                            // A query may have been suspended during the read.
+                            unusedIds.removeAll(listUsedIds(writer.getCatalog()));
                             return deleteStorage(snapshot, unusedIds);
                         },
                         term);
+    }
+
+    private Set<Integer> listUsedIds(Catalog catalog) {
+        Set<Integer> usedIds = new TreeSet<>(catalog.dataflows().keySet());
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            dataflow.merges().forEach(merge -> usedIds.add(merge.sourceId()));
+            long checkpointNanos = status.get().findCheckpoint(dataflow).timeNanos();
+            for (QueryEntry entry : catalog.listQueries(dataflow.id())) {
+                if (entry.transfer().savedAtEnd()
+                        && (!entry.isFinishedAt(checkpointNanos)
+                                || QueryLineage.of(catalog, entry)
+                                        .getLastWriter()
+                                        .equals(entry))) {
+                    usedIds.add(entry.query().id());
+                }
+                SavedState source = entry.transfer().source();
+                if (source != null && checkpointNanos <= entry.getEntryNanos()) {
+                    usedIds.add(source.queryId());
+                }
+            }
+        }
+        return usedIds;
     }
 
     /** The keys of the position topic show what an earlier leader has left, so they are deleted last. */

@@ -1,20 +1,21 @@
 package io.bullpen.cluster.coordinator;
 
-import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Chooses the queries to suspend when the state of all tasks of a worker together would exhaust its heap. */
 final class WorkerStateLimit {
     private WorkerStateLimit() {}
 
     /** Returns reasons by query ID, for as many of the largest queries as bring the state back within the limit. */
-    static Map<Integer, String> findViolations(ClusterStatus.WorkerStatus worker, Catalog catalog) {
+    static Map<Integer, String> findViolations(ClusterStatus.WorkerStatus worker, IntPredicate canSuspend) {
         long stateBytes = 0;
         double threadLimitBytes = 0;
         Map<Integer, Long> bytesByQuery = new TreeMap<>();
@@ -24,16 +25,21 @@ final class WorkerStateLimit {
             task.diagnostics().largestStateShares().forEach((id, bytes) -> bytesByQuery.merge(id, bytes, Long::sum));
         }
         long limitBytes = (long) (threadLimitBytes * worker.threadCount());
+        if (stateBytes <= limitBytes) {
+            return Map.of();
+        }
+        Set<Integer> runningIds =
+                bytesByQuery.keySet().stream().filter(canSuspend::test).collect(Collectors.toSet());
         // A query that is ending still has its state, and may free enough. So it comes first, and is not suspended.
         List<Map.Entry<Integer, Long>> candidates = bytesByQuery.entrySet().stream()
                 .sorted(Comparator.<Map.Entry<Integer, Long>, Boolean>comparing(
-                                share -> isRunning(catalog, share.getKey()))
+                                share -> runningIds.contains(share.getKey()))
                         .thenComparing(Map.Entry.comparingByValue(Comparator.reverseOrder())))
                 .toList();
         Map<Integer, String> violations = new TreeMap<>();
         long remainingBytes = stateBytes;
         for (Map.Entry<Integer, Long> share : candidates) {
-            if (remainingBytes > limitBytes && isRunning(catalog, share.getKey())) {
+            if (remainingBytes > limitBytes && runningIds.contains(share.getKey())) {
                 violations.put(
                         share.getKey(),
                         "worker %s holds %d bytes of state, %d of them for this query, and its limit is %d bytes; add workers or heap"
@@ -42,10 +48,5 @@ final class WorkerStateLimit {
             remainingBytes -= share.getValue();
         }
         return violations;
-    }
-
-    private static boolean isRunning(Catalog catalog, int queryId) {
-        QueryEntry entry = catalog.queries().get(queryId);
-        return entry != null && entry.endNanos() == QueryEntry.NO_END;
     }
 }

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.coordinator.ClusterControl;
@@ -66,7 +67,7 @@ record ChangeContext(
             if (latest.nextId() != catalog.nextId()
                     || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
-                    || !CatalogLookup.listCurrentQueries(latest).equals(CatalogLookup.listCurrentQueries(catalog))) {
+                    || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
                 throw new CatalogChangedException();
             }
             return update.computeChanges(latest, earliestCutNanos);
@@ -112,5 +113,11 @@ record ChangeContext(
     CompletableFuture<Catalog> skipStatement(String reason) {
         notices.accept(reason + ", skipping");
         return CompletableFuture.completedFuture(catalog);
+    }
+
+    private static List<QueryEntry> listOpenQueries(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(entry -> entry.isCurrent() || !entry.hasRecordedEnd())
+                .toList();
     }
 }

@@ -2,9 +2,11 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
@@ -63,9 +65,8 @@ final class GapResumption {
             throw refuseStatement("none of its queries has failed; SHOW QUERIES lists their states");
         }
         recoveries = failedDataflows.stream().map(this::requireRecovery).toList();
-        queries = failedDataflows.stream()
-                .flatMap(dataflow -> context.catalog().listQueries(dataflow.id()).stream())
-                .filter(QueryEntry::isCurrent)
+        queries = CatalogLookup.listCurrentQueries(context.catalog()).stream()
+                .filter(this::hasFailedOutput)
                 .toList();
     }
 
@@ -233,18 +234,35 @@ final class GapResumption {
         changes.add(gap);
         DataflowEntry successor = Dataflows.createDataflow(
                 latest.apply(changes), latest.nextId() + queries.size(), table, gap.endNanos(), restart.points());
-        List<QueryVersion> versions =
-                queries.stream().map(GapResumption::createVersion).toList();
+        List<QueryVersion> versions = queries.stream().map(this::createVersion).toList();
         changes.addAll(QueryVersion.listChanges(versions, context, successor, gap.endNanos()));
         return changes;
     }
 
-    private static QueryVersion createVersion(QueryEntry old) {
+    /** A version that is rebuilding its state may be in a dataflow that remains. */
+    private QueryVersion createVersion(QueryEntry old) {
         return QueryVersion.createSuccessor(
                 old,
                 QueryDraft.copyOf(old, QueryOptions.DEFAULT),
-                old.outputStartNanos(),
-                new CatalogChange.RemoveQuery(old.query().id()));
+                getLastWriter(old).outputStartNanos(),
+                hasFailed(old) ? List.of() : List.of(old.retire()));
+    }
+
+    private boolean hasFailedOutput(QueryEntry current) {
+        boolean outputFailed = hasFailed(getLastWriter(current));
+        if (hasFailed(current) && !outputFailed) {
+            throw refuseStatement("only the replacement of query \"%s\" has failed; replace that query again"
+                    .formatted(current.query().name()));
+        }
+        return outputFailed;
+    }
+
+    private boolean hasFailed(QueryEntry entry) {
+        return failedDataflows.stream().anyMatch(dataflow -> dataflow.id() == entry.dataflowId());
+    }
+
+    private QueryEntry getLastWriter(QueryEntry entry) {
+        return QueryLineage.of(context.catalog(), entry).getLastWriter();
     }
 
     private QueryException refuseStatement(String reason) {

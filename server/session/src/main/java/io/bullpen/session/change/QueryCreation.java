@@ -77,8 +77,8 @@ final class QueryCreation {
                 .thenCompose(planning -> QueryReplacement.replaceQuery(
                         context,
                         existing,
-                        QueryDraft.planQuery(
-                                statement.name(), statement.query(), statement.options(), plan, planning)));
+                        QueryDraft.planQuery(statement.name(), statement.query(), statement.options(), plan, planning),
+                        tails));
     }
 
     /** Returns false if {@code statement} has another stream or start than the batch. */

@@ -57,7 +57,10 @@ public record QueryDraft(
 
     /** Returns this draft with the forced strategy, or else the cheapest. */
     QueryDraft chooseStrategy(PlanningContext context) {
-        Partitioning chosen = Planner.choosePartitioning(plan, options.strategy(), context);
+        return withPartitioning(Planner.choosePartitioning(plan, options.strategy(), context));
+    }
+
+    QueryDraft withPartitioning(Partitioning chosen) {
         return new QueryDraft(name, sql, options, plan, chosen, format, partitionCount);
     }
 
@@ -69,5 +72,11 @@ public record QueryDraft(
     /** Returns this draft with the format and the partitions of the topic that {@code query} writes. */
     QueryDraft withOutputOf(StandingQuery query) {
         return new QueryDraft(name, sql, options, plan, partitioning, query.format(), query.partitionCount());
+    }
+
+    /** Returns true if it sets {@code 'partitioning'} to another value than {@code old} has. */
+    boolean changesPartitioningOption(QueryEntry old) {
+        String written = options.written().get("partitioning");
+        return written != null && !written.equalsIgnoreCase(old.options().get("partitioning"));
     }
 }

@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Chooses the start time and the dataflow that new query versions share, and records them. */
@@ -79,22 +81,37 @@ final class QueryPlacement {
                                 .thenCompose(points -> startDataflow(startNanos, points, start.getChanges())));
     }
 
+    /** Starts at {@code startNanos}, if necessary in a new dataflow at points that {@code pointCheck} accepts. */
+    CompletableFuture<Catalog> startAtTime(long startNanos, Consumer<StartPoints> pointCheck) {
+        return continueUnlessRecorded(tryJoinAny(startNanos, _ -> true), () -> startFromMarks(startNanos, pointCheck));
+    }
+
+    /** Starts at {@code startNanos} in a dataflow that reads everything from {@code points}. */
+    CompletableFuture<Catalog> startAtPoints(long startNanos, List<SourcePoint> points) {
+        Predicate<DataflowEntry> readsAll = dataflow -> dataflow.startPoints().stream()
+                .allMatch(
+                        point -> point.offset() <= points.get(point.partition()).offset());
+        return continueUnlessRecorded(
+                tryJoinAny(startNanos, readsAll), () -> startDataflow(startNanos, points, List.of()));
+    }
+
     /**
-     * Joins a dataflow that has not passed {@code startNanos}, or starts one at points that {@code pointCheck} accepts.
+     * Joins an {@code eligible} dataflow that has not passed {@code startNanos}, if there is one.
      * It tries the dataflows one by one, because a hold on several reports only the cut of the most advanced.
      * Each attempt pauses a dataflow and costs a catalog transaction, so it omits those reported to have passed.
      */
-    CompletableFuture<Catalog> startAtTime(long startNanos, Consumer<StartPoints> pointCheck) {
+    private CompletableFuture<Catalog> tryJoinAny(long startNanos, Predicate<DataflowEntry> eligible) {
         CompletableFuture<Catalog> attempt = context.checkSourceTopic(stream).thenApply(_ -> context.catalog());
         for (DataflowEntry dataflow :
                 CatalogLookup.listDataflows(context.catalog(), stream.table().name())) {
             if (dataflow.error() == null
+                    && eligible.test(dataflow)
                     && dataflow.startNanos() <= startNanos
                     && context.control().getStatus().findCommittedNanos(dataflow) <= startNanos) {
                 attempt = continueUnlessRecorded(attempt, () -> tryJoinAt(dataflow, startNanos));
             }
         }
-        return continueUnlessRecorded(attempt, () -> startFromMarks(startNanos, pointCheck));
+        return attempt;
     }
 
     private Optional<DataflowEntry> findPrimary() {
@@ -123,7 +140,7 @@ final class QueryPlacement {
     }
 
     /** Starts a dataflow at {@code startNanos}, from points that {@code pointCheck} accepts. */
-    CompletableFuture<Catalog> startFromMarks(long startNanos, Consumer<StartPoints> pointCheck) {
+    private CompletableFuture<Catalog> startFromMarks(long startNanos, Consumer<StartPoints> pointCheck) {
         return context.log().listOffsets(stream.table().topic()).thenCompose(offsets -> {
             StartPoints start = StartPoints.selectPoints(
                     context.listMarks(stream.table().name()), stream.listReplayableOffsets(offsets), startNanos);

@@ -4,10 +4,12 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -23,7 +25,8 @@ final class QueryRemoval {
             return context.skipDrop(statement);
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
-        DataflowEntry dataflow = CatalogLookup.getDataflow(catalog, dropped);
+        DataflowEntry dataflow = CatalogLookup.getDataflow(
+                catalog, QueryLineage.of(catalog, dropped).getLastWriter());
         // A failed dataflow reaches no cut, and purged results need none.
         List<DataflowEntry> unused =
                 listUnused(catalog, dataflow.table(), entry -> !entry.topic().equals(dropped.topic()));
@@ -36,7 +39,8 @@ final class QueryRemoval {
                 return latest;
             });
         }
-        return context.recordAtCut(dataflow.id(), (latest, cutNanos) -> endVersions(latest, dropped, cutNanos))
+        return context.recordAtCut(
+                        dataflow.id(), (latest, cutNanos) -> endVersions(latest, dropped, dataflow.id(), cutNanos))
                 .thenCompose(latest -> Dataflows.removeDataflows(
                         context, listUnused(latest, dataflow.table(), entry -> isNeeded(latest, entry))));
     }
@@ -64,19 +68,16 @@ final class QueryRemoval {
         }
     }
 
-    /** Returns the change that ends {@code entry} by {@code cutNanos}, or removes it if it would never run. */
-    static CatalogChange endQuery(QueryEntry entry, long cutNanos) {
-        return cutNanos <= entry.query().startNanos()
-                ? new CatalogChange.RemoveQuery(entry.query().id())
-                : entry.withEnd(Math.min(entry.endNanos(), cutNanos), null);
-    }
-
-    /** Includes the replaced versions of {@code dropped} that have not reached their end. */
-    private static List<CatalogChange> endVersions(Catalog catalog, QueryEntry dropped, long cutNanos) {
-        return catalog.listQueries(dropped.dataflowId()).stream()
-                .filter(entry ->
-                        entry.topic().equals(dropped.topic()) && (entry.isCurrent() || entry.endNanos() > cutNanos))
-                .map(entry -> endQuery(entry, cutNanos))
-                .toList();
+    /** Includes the replaced versions of {@code dropped} that have not reached their end, and one that is rebuilding. */
+    private static List<CatalogChange> endVersions(Catalog catalog, QueryEntry dropped, int dataflowId, long cutNanos) {
+        List<CatalogChange> changes = new ArrayList<>();
+        for (QueryEntry entry : QueryLineage.of(catalog, dropped).versions()) {
+            if (entry.dataflowId() == dataflowId && entry.endNanos() >= cutNanos) {
+                changes.add(entry.endBy(cutNanos));
+            } else if (entry.isCurrent()) {
+                changes.add(entry.retire());
+            }
+        }
+        return changes;
     }
 }

@@ -2,43 +2,63 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.source.StreamTail;
 import io.bullpen.session.value.ValueText;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** {@code CREATE OR REPLACE QUERY}: the old version ends and the new one starts at one cut, on the same topic. */
+/** {@code CREATE OR REPLACE QUERY}: a changed plan becomes a new version, which continues on the same topic. */
 final class QueryReplacement {
     private QueryReplacement() {}
 
-    static CompletableFuture<Catalog> replaceQuery(ChangeContext context, QueryEntry old, QueryDraft draft) {
-        Dataflows.checkHealthy(CatalogLookup.getDataflow(context.catalog(), old));
+    static CompletableFuture<Catalog> replaceQuery(
+            ChangeContext context, QueryEntry old, QueryDraft draft, Function<StreamEntry, StreamTail> tails) {
         checkCompatible(old, draft);
-        return context.recordAtCut(old.dataflowId(), (_, earliestCutNanos) -> {
-                    CutTimes.Replacement cut = CutTimes.planReplacement(old, draft.plan(), earliestCutNanos);
-                    // A version whose output would begin at or after the switch has nothing left to do.
-                    long endNanos = cut.switchNanos() > old.outputStartNanos() ? cut.switchNanos() : earliestCutNanos;
-                    QueryVersion successor = QueryVersion.createSuccessor(
-                            old, draft, cut.switchNanos(), QueryRemoval.endQuery(old, endNanos));
-                    return QueryVersion.listChanges(
-                            List.of(successor),
-                            context,
-                            CatalogLookup.getDataflow(context.catalog(), old),
-                            cut.startNanos());
-                })
+        boolean discardsState = draft.options().discardsState();
+        if (!discardsState
+                && old.suspension() == null
+                && draft.plan().equals(old.query().plan())
+                && !draft.changesPartitioningOption(old)) {
+            return keepVersion(context, old, draft);
+        }
+        QuerySuccession succession = new QuerySuccession(
+                context, old, draft, "to start the new definition with empty state, add WITH ('state' = 'empty')");
+        return (discardsState ? succession.continueWithoutState(tails) : succession.continueWithState())
                 .thenApply(catalog -> {
-                    long cutNanos =
-                            CatalogLookup.requireQuery(catalog, draft.name()).outputStartNanos();
-                    String time = cutNanos == Long.MIN_VALUE
-                            ? "the beginning"
-                            : "event time " + ValueText.formatTimestamp(cutNanos);
                     context.notices()
-                            .accept("the new definition of \"%s\" applies from %s".formatted(draft.name(), time));
+                            .accept("the new definition of \"%s\" applies %s"
+                                    .formatted(
+                                            draft.name(),
+                                            describeSwitch(CatalogLookup.requireQuery(catalog, draft.name()))));
                     return catalog;
                 });
+    }
+
+    /** Records only the text and the limits, which change no result. */
+    private static CompletableFuture<Catalog> keepVersion(ChangeContext context, QueryEntry old, QueryDraft draft) {
+        Dataflows.checkHealthy(CatalogLookup.getDataflow(context.catalog(), old));
+        QueryEntry updated = old.withDefinition(
+                draft.sql(),
+                QueryVersion.inheritOptions(old, draft.options()),
+                old.limits().withOverrides(draft.options().limits()));
+        return updated.equals(old)
+                ? context.skipStatement("query \"%s\" is unchanged".formatted(draft.name()))
+                : context.recordChanges(List.of(updated));
+    }
+
+    private static String describeSwitch(QueryEntry entry) {
+        if (!entry.hasOutput()) {
+            return "once it has rebuilt its state; the old one continues until then, and SHOW QUERIES lists the progress";
+        }
+        return entry.outputStartNanos() == Long.MIN_VALUE
+                ? "from the beginning"
+                : "from event time " + ValueText.formatTimestamp(entry.outputStartNanos());
     }
 
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {

@@ -5,10 +5,13 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StateTransfer;
 import io.bullpen.plan.physical.QueryLimits;
+import io.bullpen.sql.QueryOptions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -28,17 +31,18 @@ record QueryVersion(
         List<CatalogChange> predecessorChanges) {
 
     static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
-        return new QueryVersion(
-                draft, topic, owner, draft.options().written(), draft.options().limits(), Long.MIN_VALUE, List.of());
+        SortedMap<String, String> options = new TreeMap<>(draft.options().written());
+        options.remove("state");
+        return new QueryVersion(draft, topic, owner, options, draft.options().limits(), Long.MIN_VALUE, List.of());
     }
 
-    /** Continues the output of {@code old} from {@code endNanos}. Options that {@code draft} omits are inherited. */
-    static QueryVersion createSuccessor(QueryEntry old, QueryDraft draft, long endNanos, CatalogChange ending) {
-        SortedMap<String, String> options = new TreeMap<>(old.options());
-        if (draft.partitioning().strategy() != old.query().strategy()) {
+    /** Succeeds {@code old}, with the output from {@code endNanos}. Options that {@code draft} omits are inherited. */
+    static QueryVersion createSuccessor(QueryEntry old, QueryDraft draft, long endNanos, List<CatalogChange> endings) {
+        SortedMap<String, String> options = inheritOptions(old, draft.options());
+        if (draft.partitioning().strategy() != old.query().strategy()
+                && !draft.options().written().containsKey("partitioning")) {
             options.remove("partitioning");
         }
-        options.putAll(draft.options().written());
         return new QueryVersion(
                 draft.withOutputOf(old.query()),
                 old.topic(),
@@ -46,7 +50,15 @@ record QueryVersion(
                 options,
                 old.limits().withOverrides(draft.options().limits()),
                 endNanos,
-                List.of(ending));
+                endings);
+    }
+
+    /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
+    static SortedMap<String, String> inheritOptions(QueryEntry old, QueryOptions overrides) {
+        SortedMap<String, String> options = new TreeMap<>(overrides.written());
+        options.keySet().removeAll(Set.of("start", "state"));
+        old.options().forEach((name, value) -> options.putIfAbsent(name, value));
+        return options;
     }
 
     /** Returns the changes that start {@code versions}, with consecutive IDs, in {@code dataflow}, which may be new. */
@@ -65,7 +77,7 @@ record QueryVersion(
         return changes;
     }
 
-    private QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
+    QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
         return new QueryEntry(
                 draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()),
                 dataflow.id(),
@@ -77,7 +89,8 @@ record QueryVersion(
                 limits,
                 Math.max(startNanos, predecessorEndNanos),
                 startPoints,
-                null);
+                null,
+                StateTransfer.NONE);
     }
 
     private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {

@@ -110,7 +110,7 @@ public final class ObjectDescription {
         addProperty("partitions", query.partitionCount());
         addProperty("format", StatusViews.formatConstant(query.format()));
         addProperty("start time", StatusViews.formatTime(query.startNanos(), "the beginning"));
-        if (entry.outputStartNanos() > query.startNanos()) {
+        if (entry.hasOutput() && entry.outputStartNanos() > query.startNanos()) {
             addProperty("output start time", ValueText.formatTimestamp(entry.outputStartNanos()));
         }
         addProperty("sql", entry.sql());

@@ -32,11 +32,17 @@ public record QueryProgress(QueryEntry entry, DataflowProgress progress) {
 
     private @Nullable String explainDelay() {
         if (entry.suspension() != null) {
-            return "suspended at %s because %s; run ALTER QUERY \"%s\" RESUME with a higher limit, or replace the query"
+            return "suspended %s because %s; run ALTER QUERY \"%s\" RESUME with a higher limit, or replace the query"
                     .formatted(
-                            StatusViews.formatTime(entry.endNanos(), "the beginning"),
+                            entry.hasOutput()
+                                    ? "at " + StatusViews.formatTime(entry.endNanos(), "the beginning")
+                                    : "before the new definition applied",
                             entry.suspension(),
                             entry.query().name());
+        }
+        if (entry.isRebuilding() && isCatchingUp()) {
+            return "the previous definition has the output while the new one rebuilds its state; it "
+                    + describeCatchUp();
         }
         return isCatchingUp() ? describeCatchUp() : progress.explainState();
     }

@@ -2,6 +2,7 @@ package io.bullpen.faults.simulation;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.simulation.SimulatedLog;
@@ -14,6 +15,9 @@ public enum Feature {
     ARRIVAL_BOUND,
     MERGE,
     LAST_QUERY_DROP,
+    REBUILD,
+    STATE_TAKEOVER,
+    SAVED_STATE,
     SUSPENSION,
     WORKER_STATE_LIMIT,
     INDEXED_RECOVERY,
@@ -45,6 +49,14 @@ public enum Feature {
                                 .allMatch(other -> CatalogLookup.findQuery(
                                                 catalog, other.query().name())
                                         .isEmpty()));
+            case REBUILD -> catalog.queries().values().stream().anyMatch(QueryEntry::isRebuilding);
+            case STATE_TAKEOVER ->
+                catalog.queries().values().stream()
+                        .anyMatch(entry -> entry.getEntryNanos() > entry.query().startNanos()
+                                && entry.transfer().source() == null);
+            case SAVED_STATE ->
+                catalog.queries().values().stream()
+                        .anyMatch(entry -> entry.transfer().source() != null);
             case SUSPENSION -> catalog.queries().values().stream().anyMatch(entry -> entry.suspension() != null);
             case WORKER_STATE_LIMIT ->
                 catalog.queries().values().stream()

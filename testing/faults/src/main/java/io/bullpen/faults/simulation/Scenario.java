@@ -118,6 +118,7 @@ public final class Scenario {
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::compactCatalog);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::recordMarks);
         scheduleRandomly(random.nextInt(2), client::createAndDropQuery);
+        scheduleRandomly(random.nextInt(3), client::createAndReplaceQuery);
         runFaults(faultCount);
         client.stopStatements();
         checkStepCredits();

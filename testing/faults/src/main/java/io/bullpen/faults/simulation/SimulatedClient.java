@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Issues random statements, and remembers what the cluster has acknowledged. */
 final class SimulatedClient {
+    private static final int MAX_REPLACEMENT_DELAY_MILLIS = 6000;
     private static final String TUMBLE = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '2' SECOND))";
     private static final String HOP =
             "TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND))";
@@ -114,12 +115,7 @@ final class SimulatedClient {
         } else if (choice == 3 && !droppableQueries.isEmpty()) {
             dropQuery(droppableQueries.keySet().iterator().next());
         } else if (choice == 4 && !droppableQueries.isEmpty()) {
-            Map.Entry<String, String> query =
-                    droppableQueries.entrySet().iterator().next();
-            String replacement = query.getValue().replace("(amount)", "(amount + 1)");
-            expectAnswer(
-                    cluster.executeStatement("CREATE OR REPLACE QUERY " + query.getKey() + " AS " + replacement),
-                    () -> {});
+            replaceQuery(droppableQueries.keySet().iterator().next());
         } else if (choice == 5 && !droppedQueries.isEmpty()) {
             String name = droppedQueries.iterator().next();
             droppedQueries.remove(name);
@@ -131,6 +127,17 @@ final class SimulatedClient {
             resumeQueries();
         } else {
             createQuery("query_" + queryCount++);
+        }
+    }
+
+    /** Creates a query, and then replaces and resumes it several times in quick succession. */
+    void createAndReplaceQuery() {
+        String name = "query_" + queryCount++;
+        createQuery(name);
+        for (int count = random.nextInt(2, 8); count > 0; count--) {
+            simulator.schedule(
+                    random.nextInt(MAX_REPLACEMENT_DELAY_MILLIS),
+                    random.nextInt(3) == 0 ? this::resumeQueries : () -> replaceQuery(name));
         }
     }
 
@@ -147,17 +154,43 @@ final class SimulatedClient {
         return catalog.apply(List.copyOf(droppedVersions));
     }
 
+    /** The new plan is equal to the first one, or needs the same state, other state or other operators. */
+    private void replaceQuery(String name) {
+        String first = droppableQueries.get(name);
+        if (first == null) {
+            return;
+        }
+        String query = switch (random.nextInt(4)) {
+            case 0 -> first;
+            case 1 -> first.replaceFirst("SELECT", "SELECT %d AS revision,".formatted(random.nextInt(100)));
+            case 2 -> first.replace("(amount)", "(amount + 1)");
+            default -> drawQuery();
+        };
+        String options = List.of(
+                        "'max-state' = '1 GB'",
+                        "'max-state' = '1 GB'",
+                        "'max-state' = '1 B'",
+                        "'partitioning' = 'key'",
+                        "'state' = 'empty'")
+                .get(random.nextInt(5));
+        expectAnswer(
+                cluster.executeStatement("CREATE OR REPLACE QUERY %s WITH (%s) AS %s".formatted(name, options, query)),
+                () -> {});
+    }
+
     private void dropQuery(String name) {
         droppableQueries.remove(name);
         CompletableFuture<?> drop = cluster.executeStatement("DROP QUERY " + name);
         expectAnswer(drop, () -> {
             droppedQueries.add(name);
-            // The history of a reference table is not kept for removed queries.
-            ((Catalog) drop.join())
+            List<QueryEntry> versions = ((Catalog) drop.join())
                     .queries().values().stream()
-                            .filter(entry ->
-                                    entry.query().name().equals(name) && !CatalogLookup.readsTable(entry, "names"))
-                            .forEach(droppedVersions::add);
+                            .filter(entry -> entry.query().name().equals(name))
+                            .toList();
+            // The history of a reference table is not kept for removed queries.
+            if (versions.stream().noneMatch(entry -> CatalogLookup.readsTable(entry, "names"))) {
+                droppedVersions.addAll(versions);
+            }
         });
     }
 

@@ -20,8 +20,10 @@ import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** A simulated cluster without faults, whose topic {@code events} has two partitions. */
 abstract class ClusterFixture {
@@ -98,17 +100,37 @@ abstract class ClusterFixture {
     }
 
     int countRecords(String topic) {
-        int count = 0;
+        return readRecords(topic, _ -> true).size();
+    }
+
+    /** Returns the committed results of {@code query}, in the order of their text. */
+    List<String> readResults(String query) {
+        return readRecords(
+                        "bullpen.results." + query, record -> record.getValue().decodeUtf8())
+                .stream()
+                .sorted()
+                .toList();
+    }
+
+    /** Deletes the first {@code recordCount} records of each source partition, as retention does. */
+    void expireEvents(int recordCount) {
+        for (int partition = 0; partition < 2; partition++) {
+            simulator.awaitResult(client.deleteRecords(new LogPartition("events", partition), recordCount));
+        }
+    }
+
+    private <T> List<T> readRecords(String topic, Function<RecordCursor, T> reader) {
+        List<T> values = new ArrayList<>();
         List<OffsetRange> offsets = log.listOffsets(topic);
         for (int index = 0; index < offsets.size(); index++) {
             RecordCursor records = log.readCommitted(
                             new LogPartition(topic, index), offsets.get(index).start())
                     .records();
             while (records.advance()) {
-                count++;
+                values.add(reader.apply(records));
             }
         }
-        return count;
+        return values;
     }
 
     void assertOutputEqualsReference() {

@@ -150,8 +150,9 @@ class QueryLifecycleTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
-    @Test
-    void replacesOverlappingWindowsWithoutAGapOrADuplicate() {
+    @ParameterizedTest
+    @ValueSource(strings = {"-COUNT(*)", "COUNT(DISTINCT event_time)"})
+    void replacesOverlappingWindowsWithoutAGapOrADuplicate(String total) {
         String select =
                 " AS SELECT name, window_end, COUNT(*) AS total FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time),"
                         + " INTERVAL '1' SECOND, INTERVAL '3' SECOND)) GROUP BY name, window_start, window_end";
@@ -160,7 +161,7 @@ class QueryLifecycleTest extends ClusterFixture {
         execute("CREATE QUERY replaced" + select);
         runFeed(5000);
 
-        execute("CREATE OR REPLACE QUERY replaced" + select.replace("COUNT(*)", "-COUNT(*)"));
+        execute("CREATE OR REPLACE QUERY replaced" + select.replace("COUNT(*)", total));
         runFeed(8000);
 
         assertOutputEqualsReference();
@@ -182,7 +183,7 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(getCatalog().dataflows()).hasSize(1);
         assertThat(getProgress("history").entry().query().cohort()).isNotEqualTo(StandingQuery.PRIMARY_COHORT);
 
-        execute("CREATE OR REPLACE QUERY history" + select);
+        execute("CREATE OR REPLACE QUERY history WITH ('state' = 'empty')" + select);
         runFeed(5000);
 
         assertThat(getProgress("history").entry().query().cohort()).isEqualTo(StandingQuery.PRIMARY_COHORT);

@@ -1,0 +1,128 @@
+package io.bullpen.catalog;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Chooses the event time of a cut. {@code Long.MIN_VALUE}, the beginning, is never moved. */
+public final class CutTimes {
+    private static final long NANOS_PER_SECOND = 1_000_000_000L;
+    private static final int MAX_ALIGNMENT_ROUNDS = 1_000;
+
+    private CutTimes() {}
+
+    /** The new version of a query sees rows from {@code startNanos}, and has the output from {@code switchNanos}. */
+    public record Replacement(long startNanos, long switchNanos) {}
+
+    /** Lets queries that are created together share one cut. */
+    public static long roundUpToSecond(long timeNanos) {
+        return roundUp(timeNanos, NANOS_PER_SECOND, 0);
+    }
+
+    /**
+     * Plans a version that begins with empty state, and switches at a boundary of the windows of both versions.
+     * Overlapping windows span every boundary, so a new version that has them starts early enough to fill its first.
+     */
+    public static Replacement planReplacement(QueryEntry old, LogicalPlan newPlan, long earliestCutNanos) {
+        List<Window> newWindows = listWindows(newPlan);
+        boolean overlapping = newWindows.stream().anyMatch(window -> getPeriodNanos(window) < window.sizeNanos());
+        long leadNanos = overlapping ? sumSizes(newWindows) : 0;
+        long earliestStartNanos = Math.max(earliestCutNanos, old.getEntryNanos());
+        if (earliestStartNanos == Long.MIN_VALUE) {
+            return new Replacement(earliestStartNanos, findSwitchNanos(old, newPlan, earliestStartNanos));
+        }
+        long switchNanos = findWindowBoundary(old, newPlan, earliestStartNanos + leadNanos);
+        return new Replacement(switchNanos - leadNanos, switchNanos);
+    }
+
+    /** Returns the first time at which a version that has its state can take the output of {@code old} and omit no window. */
+    public static long findSwitchNanos(QueryEntry old, LogicalPlan newPlan, long earliestCutNanos) {
+        return haveEqualWindows(old, newPlan)
+                ? Math.max(earliestCutNanos, old.outputStartNanos())
+                : findWindowBoundary(old, newPlan, earliestCutNanos);
+    }
+
+    /** Returns the change that ends {@code old} for a switch. A version whose output would not begin before it ends at once. */
+    public static CatalogChange endForSwitch(QueryEntry old, long switchNanos, long earliestCutNanos) {
+        return old.endBy(switchNanos > old.outputStartNanos() ? switchNanos : earliestCutNanos);
+    }
+
+    /** Returns the time from which {@code newPlan} continues the output of {@code suspended} without a gap. */
+    public static long findResumptionNanos(QueryEntry suspended, LogicalPlan newPlan) {
+        long endNanos = suspended.endNanos();
+        if (endNanos > suspended.outputStartNanos() && !haveEqualWindows(suspended, newPlan)) {
+            // The rows of the windows that were open are in no result yet.
+            for (Window window : listWindows(suspended.query().plan()).reversed()) {
+                endNanos = roundUp(
+                        endNanos - window.slideNanos() + 1,
+                        window.slideNanos(),
+                        window.offsetNanos() + window.sizeNanos());
+            }
+        }
+        return Math.max(endNanos, suspended.outputStartNanos());
+    }
+
+    /** Returns true if a result can depend on a row of any age. That includes a ROWS frame, whose key may be rare. */
+    public static boolean hasUnboundedHistory(LogicalPlan plan) {
+        return plan.getTimeRequirements().frames().stream()
+                .anyMatch(frame -> frame.unit() == Frame.Unit.ROWS || frame.preceding() == Frame.UNBOUNDED);
+    }
+
+    /** Returns the time of the first row from {@code originNanos} on which the results from {@code timeNanos} can depend. */
+    public static long findReplayStart(LogicalPlan plan, long originNanos, long timeNanos) {
+        if (hasUnboundedHistory(plan)) {
+            return originNanos;
+        }
+        long historyNanos = sumSizes(listWindows(plan))
+                + plan.getTimeRequirements().frames().stream()
+                        .mapToLong(Frame::preceding)
+                        .sum();
+        return Math.max(timeNanos, originNanos + historyNanos) - historyNanos;
+    }
+
+    private static boolean haveEqualWindows(QueryEntry old, LogicalPlan newPlan) {
+        return listWindows(old.query().plan()).equals(listWindows(newPlan));
+    }
+
+    private static long findWindowBoundary(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {
+        List<Window> windows = Stream.concat(listWindows(old.query().plan()).stream(), listWindows(newPlan).stream())
+                .toList();
+        long candidateNanos = Math.max(earliestNanos, old.outputStartNanos());
+        for (int round = 0; round < MAX_ALIGNMENT_ROUNDS; round++) {
+            long previousNanos = candidateNanos;
+            for (Window window : windows) {
+                candidateNanos = roundUp(candidateNanos, getPeriodNanos(window), window.offsetNanos());
+            }
+            if (candidateNanos == previousNanos) {
+                return candidateNanos;
+            }
+        }
+        throw new QueryException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a replacement would omit results, because the windows of the old and the new definition have no common"
+                        + " boundary; create the new definition under another name");
+    }
+
+    private static List<Window> listWindows(LogicalPlan plan) {
+        return plan.getTimeRequirements().windows();
+    }
+
+    private static long sumSizes(List<Window> windows) {
+        return windows.stream().mapToLong(Window::sizeNanos).sum();
+    }
+
+    /** Returns the time between the starts of consecutive windows. */
+    private static long getPeriodNanos(Window window) {
+        return window.kind() == Window.Kind.HOP ? window.slideNanos() : window.sizeNanos();
+    }
+
+    private static long roundUp(long timeNanos, long periodNanos, long offsetNanos) {
+        return timeNanos == Long.MIN_VALUE
+                ? timeNanos
+                : timeNanos + Math.floorMod(offsetNanos - Math.floorMod(timeNanos, periodNanos), periodNanos);
+    }
+}

@@ -1,0 +1,40 @@
+package io.bullpen.catalog;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The versions of one query, oldest first. */
+public record QueryLineage(List<QueryEntry> versions) {
+    public static QueryLineage of(Catalog catalog, QueryEntry member) {
+        return new QueryLineage(catalog.queries().values().stream()
+                .filter(entry -> entry.topic().equals(member.topic()))
+                .toList());
+    }
+
+    /** Returns the newest version, unless the query is dropped. */
+    public Optional<QueryEntry> findCurrent() {
+        return versions.stream().filter(QueryEntry::isCurrent).findFirst();
+    }
+
+    /** Returns the versions that have an interval of the output, in the order of those intervals. */
+    public List<QueryEntry> listWriters() {
+        return versions.stream().filter(QueryEntry::hasOutput).toList();
+    }
+
+    /** Returns the version whose output the next one continues. Only an interrupted drop leaves a query without one. */
+    public QueryEntry getLastWriter() {
+        List<QueryEntry> writers = listWriters();
+        return (writers.isEmpty() ? versions : writers).getLast();
+    }
+
+    /**
+     * Returns the version from whose start a new definition counts its rows. A version with a bounded history starts only
+     * as early as it needs to, so it is no origin unless it is the first.
+     */
+    public QueryEntry getOrigin() {
+        return listWriters().reversed().stream()
+                .filter(entry -> CutTimes.hasUnboundedHistory(entry.query().plan()))
+                .findFirst()
+                .orElse(versions.getFirst());
+    }
+}

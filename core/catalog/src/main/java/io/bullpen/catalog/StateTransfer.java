@@ -1,0 +1,28 @@
+package io.bullpen.catalog;
+
+import io.bullpen.data.Stored;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a version of a query takes state from its predecessor, and leaves it to its successor.
+ *
+ * @param entryNanos the cut at which it takes over the state of the rows since its start, or {@code Long.MIN_VALUE}
+ * @param source the files that it loads there, or null if that state is in the operators of its dataflow
+ * @param savedAtEnd true if the tasks write a {@link SavedState} when they pass its end
+ */
+public record StateTransfer(
+        @Stored("entryNanos") long entryNanos,
+        @Stored("source") @Nullable SavedState source,
+        @Stored("savedAtEnd") boolean savedAtEnd) {
+    public static final StateTransfer NONE = new StateTransfer(Long.MIN_VALUE, null, false);
+
+    static final String NONE_JSON = "{\"entryNanos\":" + Long.MIN_VALUE + ",\"source\":null,\"savedAtEnd\":false}";
+
+    public static StateTransfer enterAt(long entryNanos, @Nullable SavedState source) {
+        return new StateTransfer(entryNanos, source, false);
+    }
+
+    StateTransfer withSavedAtEnd(boolean newSavedAtEnd) {
+        return new StateTransfer(entryNanos, source, newSavedAtEnd);
+    }
+}

@@ -1,0 +1,189 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares a replaced query with the query {@code expected}, which has always had the new definition. */
+class QueryReplacementTest extends ClusterFixture {
+    private static final String DOUBLED = TOTALS.replace("COUNT(*)", "SUM(CHAR_LENGTH(name))");
+
+    @BeforeEach
+    void startCluster() {
+        startClusterWithoutQuery("off");
+    }
+
+    @Test
+    void changesOnlyTheTextAndTheLimitsOfAnUnchangedPlan() {
+        execute("CREATE QUERY expected AS " + TOTALS);
+        execute("CREATE QUERY actual AS " + TOTALS);
+        runFeed(4000);
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        runFeed(8000);
+        Catalog before = getCatalog();
+
+        execute("CREATE OR REPLACE QUERY actual AS " + TOTALS);
+        assertThat(getCatalog().queries()).isEqualTo(before.queries());
+        String respelled = TOTALS.toLowerCase(Locale.ROOT);
+        execute("CREATE OR REPLACE QUERY actual WITH ('max-state' = '1 GB') AS " + respelled);
+        runFeed(2000);
+
+        assertThat(getCatalog().nextId()).isEqualTo(before.nextId());
+        assertThat(getProgress("actual").entry().sql()).isEqualTo(respelled);
+        assertThat(getProgress("actual").entry().limits().maxStateBytes()).isEqualTo(1 << 30);
+        assertOutputEqualsReference();
+        assertThat(readResults("actual")).isEqualTo(readResults("expected"));
+    }
+
+    static Stream<Arguments> listChangesThatKeepTheState() {
+        String daily =
+                "SELECT name, COUNT(*) AS total FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND,"
+                        + " INTERVAL '1' DAY) GROUP BY name, window_start, window_end";
+        return Stream.of(
+                Arguments.of(TOTALS, TOTALS.replace("COUNT(*)", "-COUNT(*)")),
+                Arguments.of(
+                        TOTALS.replace(
+                                "SELECT",
+                                "SELECT LAG(event_time) OVER (PARTITION BY name ORDER BY event_time) AS previous,"),
+                        TOTALS),
+                Arguments.of(TOTALS + " WHERE name IN ('k0', 'k1')", TOTALS + " WHERE name = 'k1'"),
+                Arguments.of(daily, daily.replace("COUNT(*)", "-COUNT(*)")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listChangesThatKeepTheState")
+    void keepsValidStateWithoutTheSource(String oldSql, String newSql) {
+        runBothDefinitions(oldSql, newSql);
+        expireEvents(10);
+
+        execute("CREATE OR REPLACE QUERY actual AS " + newSql);
+        cluster.getProcess("worker").kill();
+        cluster.startWorker("worker", 3);
+
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertContinuesAsExpected();
+    }
+
+    static Stream<Arguments> listChangesThatNeedOtherState() {
+        return Stream.of(
+                Arguments.of(TOTALS, DOUBLED),
+                Arguments.of("SELECT name FROM events", TOTALS),
+                Arguments.of(TOTALS + " WHERE name = 'k0'", TOTALS + " WHERE name IN ('k0', 'k1')"),
+                Arguments.of(TOTALS, TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '1' MINUTE")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listChangesThatNeedOtherState")
+    void rebuildsOtherStateWhileTheOldDefinitionContinues(String oldSql, String newSql) {
+        runBothDefinitions(oldSql, newSql);
+
+        execute("CREATE OR REPLACE QUERY actual AS " + newSql);
+
+        assertThat(getProgress("actual").entry().isRebuilding()).isTrue();
+        assertOutputContinues();
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertContinuesAsExpected();
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void rebuildsARangeFrameFromTheRetainedRecords() {
+        String ranged = TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '2' SECOND");
+        runBothDefinitions(TOTALS, ranged);
+        runFeed(15_000);
+        expireEvents(10);
+
+        execute("CREATE OR REPLACE QUERY actual AS " + ranged);
+
+        assertOutputContinues();
+        assertContinuesAsExpected();
+    }
+
+    @Test
+    void switchesAlthoughTheMergeTimesOut() {
+        runBothDefinitions(TOTALS, DOUBLED);
+        execute("CREATE OR REPLACE QUERY actual AS " + DOUBLED);
+        cluster.getProcess("worker")
+                .delayCommits("bullpen.state." + getProgress("actual").entry().dataflowId(), 60_000);
+
+        runFeed(15_000);
+
+        assertContinuesAsExpected();
+        assertThat(getCatalog().dataflows()).hasSize(2);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void abandonsARebuildWhenTheOldDefinitionIsRestored() {
+        runBothDefinitions(TOTALS, TOTALS);
+        execute("CREATE OR REPLACE QUERY actual AS " + DOUBLED);
+
+        execute("CREATE OR REPLACE QUERY actual AS " + TOTALS);
+        runFeed(2000);
+
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertOutputEqualsReference();
+        assertThat(readResults("actual")).isEqualTo(readResults("expected"));
+    }
+
+    @Test
+    void refusesToLoseStateUnlessEmptyStateIsRequested() {
+        execute("CREATE QUERY actual AS " + TOTALS);
+        runFeed(6000);
+        expireEvents(10);
+        // The start of this query must not pass for the beginning of the topic.
+        execute("CREATE QUERY later WITH ('start' = 'earliest') AS SELECT name FROM events");
+        Catalog before = getCatalog();
+
+        assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY actual AS " + DOUBLED))
+                .hasMessageContaining("WITH ('state' = 'empty')");
+        assertThat(getCatalog().queries()).isEqualTo(before.queries());
+        execute("CREATE OR REPLACE QUERY actual WITH ('state' = 'empty') AS " + DOUBLED.replace("total", "restarted"));
+        runFeed(2000);
+
+        assertThat(readResults("actual")).contains("{\"name\":\"k0\",\"restarted\":2}");
+        assertThat(getProgress("actual").entry().options()).isEmpty();
+    }
+
+    private void runBothDefinitions(String oldSql, String newSql) {
+        execute("CREATE QUERY actual AS " + oldSql);
+        execute("CREATE QUERY expected WITH ('partitioning' = 'single') AS " + newSql);
+        runFeed(6000);
+    }
+
+    private void assertOutputContinues() {
+        for (int second = 0; second < 8; second++) {
+            int previousCount = countRecords("bullpen.results.actual");
+            runFeed(1000);
+            assertThat(countRecords("bullpen.results.actual")).isGreaterThan(previousCount);
+        }
+    }
+
+    private void assertContinuesAsExpected() {
+        simulator.runFor(8000);
+        List<String> earlierActual = readResults("actual");
+        List<String> earlierExpected = readResults("expected");
+        runFeed(3000);
+        simulator.runFor(1000);
+        assertThat(readResultsAfter("actual", earlierActual))
+                .isNotEmpty()
+                .isEqualTo(readResultsAfter("expected", earlierExpected));
+    }
+
+    private List<String> readResultsAfter(String query, List<String> earlier) {
+        List<String> results = new ArrayList<>(readResults(query));
+        earlier.forEach(results::remove);
+        return results;
+    }
+}

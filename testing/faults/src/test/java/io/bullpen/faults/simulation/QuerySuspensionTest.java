@@ -1,0 +1,146 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.dataflow.task.TaskMetric;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares a query that is suspended and resumed with the query {@code expected}, which runs without a limit. */
+class QuerySuspensionTest extends ClusterFixture {
+    private static final String BARS = "SELECT name, window_end, COUNT(*) AS total FROM TUMBLE(TABLE events,"
+            + " DESCRIPTOR(event_time), INTERVAL '30' SECOND) GROUP BY name, window_start, window_end";
+    private static final String RESUME = "ALTER QUERY actual RESUME WITH ('max-state' = 'unlimited')";
+
+    @BeforeEach
+    void startCluster() {
+        startClusterWithoutQuery("off");
+    }
+
+    static Stream<String> listQueries() {
+        return Stream.of(
+                TOTALS,
+                TOTALS.replace("UNBOUNDED", "70"),
+                TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '1' MINUTE"),
+                BARS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listQueries")
+    void resumesFromSavedStateAfterRetentionHasPassedItsStart(String sql) {
+        execute("CREATE QUERY expected AS " + sql);
+        String stateTopic = suspendQuery(sql);
+        expireEvents(30);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        cluster.restartNode("coordinator");
+        cluster.startWorker("worker", 3);
+        runFeed(12_000);
+
+        execute(RESUME);
+
+        assertResultsAreComplete();
+        assertThat(getProgress("actual").formatState()).isNotEqualTo("suspended");
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertThat(log.listOffsets(stateTopic)).isEmpty();
+    }
+
+    @Test
+    void keepsTheStateInTheLogAloneUntilTheQueryIsDropped() {
+        String stateTopic = suspendQuery(TOTALS);
+        runFeed(6000);
+
+        assertThat(getStateBytes()).isZero();
+        assertThat(countRecords(stateTopic)).isPositive();
+        execute("DROP QUERY actual");
+        simulator.runFor(4000);
+        assertThat(log.listOffsets(stateTopic)).isEmpty();
+    }
+
+    @Test
+    void refusesToResumeOnceRetentionHasPassedTheSuspension() {
+        suspendQuery(TOTALS);
+        long endOffset = log.listOffsets("events").getFirst().end();
+        runFeed(4000);
+        expireEvents((int) endOffset);
+
+        assertThatThrownBy(() -> execute(RESUME)).hasMessageContaining("RESUME WITH ('start' = 'latest')");
+    }
+
+    @Test
+    void resumesWhenItIsReplacedWithAHigherLimit() {
+        execute("CREATE QUERY expected AS " + TOTALS);
+        suspendQuery(TOTALS);
+        expireEvents(30);
+
+        execute("CREATE OR REPLACE QUERY actual WITH ('max-state' = '1 GB') AS " + TOTALS);
+
+        assertResultsAreComplete();
+    }
+
+    @Test
+    void resumesAtAStalledWatermark() {
+        execute("CREATE QUERY expected WITH ('partitioning' = 'single') AS " + TOTALS);
+        execute("CREATE QUERY actual AS " + TOTALS);
+        runFeed(6000);
+        simulator.runFor(2000);
+        execute("CREATE OR REPLACE QUERY actual WITH ('max-state' = '1 B') AS " + TOTALS);
+        simulator.runFor(2000);
+        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
+        expireEvents(30);
+
+        execute(RESUME);
+
+        assertResultsAreComplete();
+    }
+
+    @Test
+    void limitsAQueryWhoseReplacementIsPending() {
+        String replacement = BARS.replace("COUNT(*)", "MAX(event_time)").replace("'30'", "'10'");
+        execute("CREATE QUERY actual WITH ('max-state' = '1 MB') AS " + BARS);
+        runFeed(3000);
+        execute("CREATE OR REPLACE QUERY actual AS " + replacement);
+
+        exceedLimit();
+
+        assertThat(getStateBytes()).isZero();
+        execute("CREATE QUERY expected WITH ('start' = 'earliest') AS " + replacement);
+        execute(RESUME);
+        assertResultsAreComplete();
+        assertOutputEqualsReference();
+    }
+
+    /** Returns the topic of the saved state. */
+    private String suspendQuery(String sql) {
+        execute("CREATE QUERY actual WITH ('max-state' = '1 MB') AS " + sql);
+        runFeed(5000);
+        exceedLimit();
+        return Namespace.DEFAULT.getCheckpointTopic(
+                getProgress("actual").entry().query().id());
+    }
+
+    private void exceedLimit() {
+        assertThat(getProgress("actual").formatState()).isEqualTo("running");
+        for (int key = 0; key < 300; key++) {
+            appendEvent(key % 2, key + "x".repeat(10_000), 0);
+        }
+        runFeed(4000);
+        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
+    }
+
+    private long getStateBytes() {
+        return getProgress("actual").progress().tasks().stream()
+                .mapToLong(task -> task.metrics().get(TaskMetric.STATE_BYTES))
+                .sum();
+    }
+
+    private void assertResultsAreComplete() {
+        runFeed(25_000);
+        simulator.runFor(1000);
+        assertThat(readResults("actual")).isNotEmpty().isEqualTo(readResults("expected"));
+    }
+}
