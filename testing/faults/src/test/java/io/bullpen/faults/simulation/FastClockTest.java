@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.catalog.ArrivalBound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -128,6 +129,40 @@ class FastClockTest extends ClusterFixture {
 
         assertOnlyRejected(0);
         assertThat(getCatalog().getStream("events").arrivalBounds()).hasSizeLessThan(10);
+    }
+
+    @Test
+    void keepsARecordThatAWorkerWithAFastClockHasAccepted() {
+        startCluster("off");
+        runFeed(3000);
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        cluster.getProcess("worker").setClockErrorMillis(FIFTY_MINUTES);
+        runFeed(1000);
+        appendFastEvent(FIFTY_MINUTES);
+        runFeed(1000);
+
+        cluster.getProcess("worker").kill();
+        cluster.restartNode("worker");
+        runFeed(5000);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.rejected.events")).isZero();
+    }
+
+    @Test
+    void keepsARecordThatAnotherDataflowHasAccepted() {
+        startCluster("off");
+        cluster.getProcess("worker").setClockErrorMillis(FIFTY_MINUTES);
+        runFeed(8000);
+        appendFastEvent(FIFTY_MINUTES);
+        runFeed(1000);
+
+        cluster.getProcess("worker").setClockErrorMillis(0);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+
+        assertOutputEqualsReference();
+        assertThat(getCatalog().getStream("events").arrivalBounds()).extracting(ArrivalBound::timeNanos).containsExactly(Long.MAX_VALUE);
     }
 
     private void appendFastEvent(long clockErrorMillis) {
