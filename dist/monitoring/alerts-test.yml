@@ -98,3 +98,105 @@ tests:
           - exp_labels: { severity: critical, job: staging }
             exp_annotations:
               summary: No coordinator leads.
+
+  - interval: 1m
+    input_series:
+      - { series: 'bullpen_kafka_silence_seconds', values: 0+60x15 }
+      - { series: 'bullpen_kafka_silence_seconds{job="healthy"}', values: 1+0x15 }
+      - { series: 'bullpen_leader', values: 0+0x15 }
+      - { series: 'bullpen_watermark_age_seconds{table="trades",role="primary"}', values: 0+60x15 }
+      - { series: 'bullpen_task_fetch_wait_seconds{table="trades"}', values: 0+60x15 }
+    alert_rule_test:
+      - alertname: BullpenKafkaUnreachable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No coordinator gets an answer from Kafka.
+      - alertname: BullpenSourceUnreachable
+        eval_time: 15m
+        exp_alerts: []
+      - alertname: BullpenWatermarkOld
+        eval_time: 15m
+        exp_alerts: []
+      - alertname: BullpenNoLeader
+        eval_time: 15m
+        exp_alerts: []
+
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="paused",instance="a"}', values: 1 0+0x14 }
+      - { series: 'up{job="other",instance="b"}', values: 0+0x15 }
+      - { series: 'bullpen_leader{job="paused",instance="a"}', values: 1 stale }
+      - { series: 'bullpen_leader{job="healthy"}', values: 1+0x15 }
+    alert_rule_test:
+      - alertname: BullpenCoordinatorUnreachable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: paused, instance: a }
+            exp_annotations:
+              summary: Coordinator a does not answer.
+      - alertname: BullpenNoLeader
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: paused }
+            exp_annotations:
+              summary: No coordinator leads.
+
+  - interval: 1m
+    input_series:
+      - { series: 'bullpen_watermark_age_seconds{table="trades",role="primary"}', values: 0+60x15 }
+      - { series: 'bullpen_task_fetch_wait_seconds{table="trades"}', values: 0+60x15 }
+      - { series: 'bullpen_task_commit_wait_seconds{table="trades"}', values: 0+60x15 }
+    alert_rule_test:
+      - alertname: BullpenSourceUnreachable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: critical, table: trades }
+            exp_annotations:
+              summary: Kafka does not answer the fetches for trades.
+      - alertname: BullpenCommitSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, table: trades }
+            exp_annotations:
+              summary: Commits for trades take more than a second.
+      - alertname: BullpenWatermarkOld
+        eval_time: 15m
+        exp_alerts: []
+
+  - interval: 1m
+    input_series:
+      - { series: 'bullpen_watermark_age_seconds{table="trades",role="primary"}', values: 0+60x15 }
+      - { series: 'bullpen_task_rejected_records_total{table="trades",role="primary"}', values: 0+100x15 }
+      - { series: 'bullpen_task_accepted_records_total{table="trades",role="primary"}', values: 0+0x15 }
+    alert_rule_test:
+      - alertname: BullpenRejectedShareHigh
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: critical, table: trades }
+            exp_annotations:
+              summary: More than 1% of the records of trades are rejected.
+      - alertname: BullpenWatermarkOld
+        eval_time: 15m
+        exp_alerts: []
+
+  - interval: 1m
+    input_series:
+      - { series: 'bullpen_query_error_rows_total{query="ratios"}', values: 0+1x15 }
+      - { series: 'bullpen_query_error_rows_total{query="healthy"}', values: 7+0x15 }
+      - { series: 'bullpen_query_state{table="trades",query="bars",state="failing"}', values: 1+0x15 }
+      - { series: 'bullpen_query_state{table="trades",query="healthy",state="running"}', values: 1+0x15 }
+    alert_rule_test:
+      - alertname: BullpenQueryLosesRows
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, query: ratios }
+            exp_annotations:
+              summary: Evaluation errors remove rows from query ratios.
+      - alertname: BullpenQueriesStopped
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: critical, table: trades, state: failing }
+            exp_annotations:
+              summary: Queries on trades are failing (1 in all).

@@ -1,5 +1,6 @@
 // ConsoleBrowserTest starts the cluster and the producers that these tests expect.
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { testPage, waitForText } from "./browser.js";
 
 const MARKUP = "<b>bold</b>";
@@ -69,4 +70,16 @@ testPage("subscription is drawn as candlesticks", "sql", async (page) => {
   await waitForText(page, ".chart text", /^\d\d:\d\d:\d\d$/);
   await page.locator(".chart").hover();
   await waitForText(page, ".chart text", "highest");
+});
+
+testPage("overview reports a coordinator that does not answer", "", async (page) => {
+  await waitForText(page, ".tiles .card", /Queries2$/);
+  const resumed = new EventEmitter();
+  const resumption = once(resumed, "resume");
+  await page.route("**/api/**", (route) => resumption.then(() => route.continue()));
+  await waitForText(page, "#failure", "the coordinator has not answered since");
+  assert.equal(await page.locator(".banner.success:visible").count(), 0);
+  resumed.emit("resume");
+  await page.locator("#failure").waitFor({ state: "hidden" });
+  await page.unrouteAll({ behavior: "wait" });
 });

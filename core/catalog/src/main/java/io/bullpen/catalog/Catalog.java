@@ -96,9 +96,10 @@ public record Catalog(
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
                 case CatalogChange.ChangeDataflow(int id, DataflowChange part) ->
                     newDataflows.computeIfPresent(id, (_, entry) -> part.applyTo(entry, this));
-                case CatalogChange.CompleteMerge(int primaryId, Merge merge) -> {
+                case CatalogChange.CompleteMerge(int primaryId, Merge merge, RowCounts rowCounts) -> {
                     DataflowEntry source = Objects.requireNonNull(newDataflows.remove(merge.sourceId()));
-                    newDataflows.computeIfPresent(primaryId, (_, primary) -> primary.withMerge(merge));
+                    newDataflows.computeIfPresent(
+                            primaryId, (_, primary) -> primary.withMerge(merge).withAddedRows(rowCounts));
                     newStreams.computeIfPresent(
                             source.table(), (_, entry) -> entry.withSideOutputs(source.sideOutputRanges()));
                     newQueries.replaceAll((_, query) -> query.dataflowId() == source.id()

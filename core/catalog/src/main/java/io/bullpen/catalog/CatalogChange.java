@@ -53,11 +53,15 @@ public sealed interface CatalogChange
     record ChangeDataflow(
             @Stored("id") int id, @Stored("change") DataflowChange change) implements CatalogChange {}
 
-    /** Removes the source dataflow of {@code merge}, and moves its queries to the dataflow {@code primaryId}. */
+    /** Removes the source dataflow of {@code merge}, and moves its queries and their row counts to the dataflow {@code primaryId}. */
     @Stored("CompleteMerge")
     record CompleteMerge(
             @Stored("primaryId") int primaryId,
-            @Stored("merge") Merge merge) implements CatalogChange {}
+            @Stored("merge") Merge merge,
+
+            @Stored(value = "rowCounts", defaultJson = RowCounts.ZERO_JSON)
+            RowCounts rowCounts)
+            implements CatalogChange {}
 
     /** Appends to {@link ReferenceEntry#changes}. */
     @Stored("ChangeReference")

@@ -41,7 +41,7 @@ public final class CatalogLog {
     /** The catalog reflects all records below it. It trails {@code nextOffset} from a deleted range to the next snapshot. */
     private long appliedOffset;
 
-    private long lastFetchMillis;
+    private volatile long lastFetchMillis;
 
     /** The changes that produce catalog version {@code version}. */
     public record Transaction(
@@ -54,6 +54,7 @@ public final class CatalogLog {
         this.partition = namespace.getCatalogPartition();
         this.scope = scope;
         this.listener = listener;
+        lastFetchMillis = scope.getElapsedMillis();
     }
 
     /** Reads the catalog once, including every transaction that was acknowledged before the call. */
@@ -79,6 +80,11 @@ public final class CatalogLog {
     /** Returns true if a fetch has succeeded recently, with or without records. Runs on the thread of the scope. */
     public boolean isConnected() {
         return scope.getElapsedMillis() - lastFetchMillis < FETCH_WAIT_MILLIS * 3 / 2;
+    }
+
+    /** Returns the time since a fetch last succeeded, which is at most about a second while the log answers. */
+    public long getSilenceMillis() {
+        return scope.getElapsedMillis() - lastFetchMillis;
     }
 
     public Catalog getCatalog() {

@@ -6,6 +6,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,10 @@ public record DataflowEntry(
         }
         Checkpoint start = Checkpoint.createInitial(Position.atTime(startNanos), startPoints);
         return new Generation(
-                1, false, List.of(), new Generation.Recovery(0, start, OutputPositions.NONE, Map.of(), Map.of()));
+                1,
+                false,
+                List.of(),
+                new Generation.Recovery(0, start, OutputPositions.NONE, Map.of(), Map.of(), RowCounts.ZERO));
     }
 
     /** Returns a time above what earlier generations and merged dataflows have committed, or {@code Long.MIN_VALUE}. */
@@ -78,6 +82,10 @@ public record DataflowEntry(
     DataflowEntry withMerge(Merge merge) {
         return withMerges(Stream.concat(withoutMerge(merge.sourceId()).merges.stream(), Stream.of(merge))
                 .toList());
+    }
+
+    DataflowEntry withAddedRows(RowCounts added) {
+        return withGeneration(Objects.requireNonNull(generation).withAddedRows(added));
     }
 
     DataflowEntry withoutMerge(int sourceId) {

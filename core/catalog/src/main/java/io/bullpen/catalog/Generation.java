@@ -37,13 +37,17 @@ public record Generation(
      * @param outputs how far each output is committed, at least up to the checkpoint
      * @param sideOutputOffsets by source partition, the offset below which side outputs are committed
      * @param readPositions by source partition, the furthest position that a reader has committed
+     * @param rowCounts the records that they and merged dataflows have committed
      */
     public record Recovery(
             @Stored("generationNumber") int generationNumber,
             @Stored("checkpoint") Checkpoint checkpoint,
             @Stored("outputs") OutputPositions outputs,
             @Stored("sideOutputOffsets") Map<Integer, Long> sideOutputOffsets,
-            @Stored("readPositions") Map<Integer, ReadPosition> readPositions) {
+            @Stored("readPositions") Map<Integer, ReadPosition> readPositions,
+
+            @Stored(value = "rowCounts", defaultJson = RowCounts.ZERO_JSON)
+            RowCounts rowCounts) {
         /** Returns a time above all committed output and state, or {@code Long.MIN_VALUE} if there is none. */
         public long computeEarliestCutNanos() {
             long stateNanos = checkpoint.taskStates().isEmpty()
@@ -54,5 +58,20 @@ public record Generation(
                     .mapToLong(Position::roundUpToTime)
                     .reduce(stateNanos, Math::max);
         }
+    }
+
+    Generation withAddedRows(RowCounts added) {
+        RowCounts sums = RowCounts.sumCounts(List.of(recovery.rowCounts(), added), _ -> true);
+        return new Generation(
+                number,
+                active,
+                tasks,
+                new Recovery(
+                        recovery.generationNumber(),
+                        recovery.checkpoint(),
+                        recovery.outputs(),
+                        recovery.sideOutputOffsets(),
+                        recovery.readPositions(),
+                        sums));
     }
 }

@@ -12,11 +12,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -26,7 +28,7 @@ import java.util.zip.InflaterInputStream;
 
 /**
  * The partition in which writers commit their positions, and task 0 commits complete checkpoints. It has
- * one key per task and one per dataflow, so a {@link PositionSnapshot} does not grow with the number of running queries.
+ * one key per task and one per dataflow, so the keys of a {@link PositionSnapshot} do not grow with the number of running queries.
  */
 public final class PositionLog {
     private static final Json JSON = Json.forStoredData(Progress.class);
@@ -42,6 +44,7 @@ public final class PositionLog {
      * Every output that {@code task} writes is committed below {@code position}, as are these side outputs.
      *
      * @param readPositions how far {@code task} has read each of its source partitions
+     * @param rowCounts the records that {@code task} has committed in this generation
      */
     @Stored("WriterProgress")
     public record WriterProgress(
@@ -49,7 +52,10 @@ public final class PositionLog {
             @Stored("task") int task,
             @Stored("position") Position position,
             @Stored("sideOutputOffsets") Map<Integer, Long> sideOutputOffsets,
-            @Stored("readPositions") Map<Integer, ReadPosition> readPositions)
+            @Stored("readPositions") Map<Integer, ReadPosition> readPositions,
+
+            @Stored(value = "rowCounts", defaultJson = RowCounts.ZERO_JSON)
+            RowCounts rowCounts)
             implements Progress {}
 
     /** The dataflow's last complete checkpoint. */
@@ -142,12 +148,14 @@ public final class PositionLog {
         Map<Integer, Long> sideOutputOffsets = new TreeMap<>(inherited.sideOutputOffsets());
         Map<Integer, ReadPosition> readPositions = new TreeMap<>(inherited.readPositions());
         Map<Integer, Position> positionsByTask = new HashMap<>();
+        List<RowCounts> rowCounts = new ArrayList<>(List.of(inherited.rowCounts()));
         for (Progress progress : committed) {
             switch (progress) {
                 case SavedPart _ -> {}
                 case CheckpointProgress complete -> checkpoint = complete.checkpoint();
                 case WriterProgress writer -> {
                     positionsByTask.put(writer.task(), writer.position());
+                    rowCounts.add(writer.rowCounts());
                     writer.sideOutputOffsets()
                             .forEach((partition, offset) -> sideOutputOffsets.merge(partition, offset, Math::max));
                     writer.readPositions()
@@ -166,7 +174,15 @@ public final class PositionLog {
                             positionsByTask.getOrDefault(task, Position.BEGINNING));
                     return Position.max(position, start);
                 });
-        return new Generation.Recovery(generation.number(), checkpoint, outputs, sideOutputOffsets, readPositions);
+        Set<Integer> queryIds =
+                queries.stream().map(entry -> entry.query().id()).collect(Collectors.toSet());
+        return new Generation.Recovery(
+                generation.number(),
+                checkpoint,
+                outputs,
+                sideOutputOffsets,
+                readPositions,
+                RowCounts.sumCounts(rowCounts, queryIds::contains));
     }
 
     private static ByteSlice compressValue(ByteSlice value) {

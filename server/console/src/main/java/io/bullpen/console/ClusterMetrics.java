@@ -11,6 +11,7 @@ import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.session.status.DataflowProgress;
+import io.bullpen.session.status.QueryProgress;
 import io.bullpen.session.status.StatusViews;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -46,6 +47,11 @@ final class ClusterMetrics {
         ClusterMetrics metrics = new ClusterMetrics(backend);
         boolean leader = backend.control().isLeader();
         metrics.addGauge("leader", "1 if this coordinator leads.", Labels.EMPTY, leader ? 1 : 0);
+        metrics.addGauge(
+                "kafka_silence_seconds",
+                "The time since Kafka last answered this coordinator.",
+                Labels.EMPTY,
+                metrics.status.logSilenceMillis() / 1e3);
         if (leader) {
             metrics.addWorkers();
             metrics.addDataflows(backend.log());
@@ -123,6 +129,16 @@ final class ClusterMetrics {
                         "Committed result rows.",
                         queryLabels,
                         progress.countRows(entry.query().id()));
+                addCounter(
+                        "query_error_rows",
+                        "Rows that evaluation errors removed.",
+                        queryLabels,
+                        progress.countErrors(entry.query().id()));
+                addGauge(
+                        "query_state",
+                        "1 for the state that SHOW QUERIES lists.",
+                        queryLabels.add("state", new QueryProgress(entry, progress).formatState()),
+                        1);
                 addGauge(
                         "query_suspended",
                         "1 if the query has exceeded a limit.",

@@ -94,10 +94,11 @@ public final class ConsoleServer implements AutoCloseable {
     private void requireLeader() {
         if (!backend.control().isLeader()) {
             LeaderEntry leader = backend.control().getCatalog().leader();
+            String role = leader == null
+                    ? "no coordinator leads yet"
+                    : "this coordinator is a standby; use the leader, " + leader.nodeId();
             throw new ServiceUnavailableResponse(
-                    leader == null
-                            ? "no coordinator leads yet"
-                            : "this coordinator is a standby; use the leader, " + leader.nodeId());
+                    backend.control().getStatus().explainLogOutage().orElse(role));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.console;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.status.StatusViews;
@@ -9,25 +10,17 @@ import io.javalin.http.NotFoundResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** The JSON that the console's pages poll. */
 record StatusEndpoints(ConsoleBackend backend, RateHistory history) {
     record Overview(int queryCount, int workerCount, List<String> problems, List<RateHistory.Sample> samples) {}
 
     void sendOverview(Context context) {
-        List<QueryEntry> queries =
-                CatalogLookup.listCurrentQueries(backend.control().getCatalog());
-        Stream<String> stalls =
-                backend.listDataflows().stream().flatMap(progress -> Stream.ofNullable(progress.explainState()));
-        Stream<String> suspensions = queries.stream()
-                .filter(entry -> entry.suspension() != null)
-                .map(entry ->
-                        "query %s is suspended: %s".formatted(entry.query().name(), entry.suspension()));
+        Catalog catalog = backend.control().getCatalog();
         context.json(new Overview(
-                queries.size(),
+                CatalogLookup.listCurrentQueries(catalog).size(),
                 HealthReport.of(backend.control()).workers().size(),
-                Stream.concat(stalls, suspensions).distinct().toList(),
+                new StatusViews(catalog, backend.control().getStatus()).listProblems(),
                 history.listSamples()));
     }
 

@@ -3,6 +3,9 @@ package io.bullpen.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.RowCounts;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.dataflow.task.QueryDiagnostics;
 import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.session.status.DataflowProgress;
@@ -41,7 +44,17 @@ class RateHistoryTest {
 
     private void addSample(int second, int generation, long acceptedCount) {
         TaskStatus task = new TaskStatus(
-                1, generation, 0, 0, List.of(), Map.of(), Map.of(TaskMetric.ACCEPTED_RECORDS, acceptedCount), null);
-        history.addSample(second * 1000L, List.of(new DataflowProgress(DATAFLOW, List.of(task))));
+                1,
+                generation,
+                0,
+                0,
+                List.of(),
+                RowCounts.ZERO,
+                Map.of(),
+                Map.of(TaskMetric.ACCEPTED_RECORDS, acceptedCount),
+                null,
+                QueryDiagnostics.EMPTY);
+        history.addSample(
+                second * 1000L, List.of(new DataflowProgress(DATAFLOW, List.of(task), new ClusterStatus(List.of()))));
     }
 }

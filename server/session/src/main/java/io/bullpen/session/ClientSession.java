@@ -94,7 +94,9 @@ final class ClientSession implements SqlSession {
 
     private Execution prepareExecution(Statement statement, CreationBatcher batcher) {
         if (!control.isLeader()) {
-            throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "this coordinator no longer leads; connect again");
+            throw new QueryException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    control.getStatus().explainLogOutage().orElse("this coordinator no longer leads; connect again"));
         }
         checkAuthorization();
         Execution execution = dispatchStatement(statement, batcher);

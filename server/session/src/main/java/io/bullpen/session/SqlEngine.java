@@ -64,6 +64,9 @@ public final class SqlEngine implements SqlService {
         if (control.isLeader()) {
             return Optional.empty();
         }
+        control.getStatus().explainLogOutage().ifPresent(outage -> {
+            throw new QueryException(SqlState.CANNOT_CONNECT_NOW, outage);
+        });
         LeaderEntry leader = control.getCatalog().leader();
         if (leader == null) {
             throw new QueryException(

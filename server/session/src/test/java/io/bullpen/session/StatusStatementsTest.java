@@ -6,14 +6,19 @@ import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.task.QueryDiagnostics;
+import io.bullpen.dataflow.task.RecentOutcomes;
 import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusStatementsTest extends SessionFixture {
     @BeforeEach
@@ -32,6 +37,30 @@ class StatusStatementsTest extends SessionFixture {
                 .startsWith("stalled|2027-01-08 00:00:01|7|partition 1 of trades has held the output for 12 s")
                 .endsWith("ALTER TABLE trades ADVANCE WATERMARK");
         assertThat(queryRows("SHOW WATERMARKS", "partition", "lag", "blocking")).containsExactly("0|40|f", "1|0|t");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            CUMULATE | INTERVAL '1' MINUTE, INTERVAL '1' DAY  | 12:00:00 | 2027-01-09 00:01:00 | 2027-01-08 00:00:00
+            TUMBLE   | INTERVAL '1' HOUR                      | 12:10:00 | 2027-01-08 14:00:00 | 2027-01-08 12:00:00
+            HOP      | INTERVAL '1' MINUTE, INTERVAL '1' HOUR | 12:00:00 | 2027-01-08 13:00:00 | 2027-01-08 11:01:00
+            HOP      | INTERVAL '1' MINUTE, INTERVAL '1' HOUR | 12:00:30 | 2027-01-08 13:01:00 | 2027-01-08 11:01:00
+            CUMULATE | INTERVAL '1' HOUR, INTERVAL '1' DAY    | 00:00:00 |                     |
+            TUMBLE   | INTERVAL '1' MINUTE                    | 12:00:01 |                     |
+            """)
+    void announcesTheFirstResultOfAQueryThatStartsWithinALongWindow(
+            String function, String intervals, String start, String expectedEnd, String expectedAdvice)
+            throws Exception {
+        notices.clear();
+        execute("""
+                CREATE QUERY windows WITH ('start' = '2027-01-08 %s') AS
+                SELECT COUNT(*) AS trade_count FROM %s(TABLE trades, DESCRIPTOR(ts), %s) GROUP BY window_start, window_end
+                """.formatted(start, function, intervals));
+
+        assertThat(notices)
+                .hasSize(expectedEnd == null ? 0 : 1)
+                .allSatisfy(notice -> assertThat(notice)
+                        .contains("emits nothing before " + expectedEnd, "'start' = '" + expectedAdvice));
     }
 
     @Test
@@ -59,22 +88,29 @@ class StatusStatementsTest extends SessionFixture {
     private void reportStalledTask() {
         DataflowEntry dataflow = getDataflow("q");
         Generation.Recovery recovery = new Generation.Recovery(
-                1, Checkpoint.createInitial(Position.BEGINNING, List.of()), OutputPositions.NONE, Map.of(), Map.of());
+                1,
+                Checkpoint.createInitial(Position.BEGINNING, List.of()),
+                OutputPositions.NONE,
+                Map.of(),
+                Map.of(),
+                RowCounts.ZERO);
         Generation generation =
                 new Generation(1, true, List.of(new Generation.TaskSlot("w1", 1, "host:1", 0)), recovery);
         control.applyChanges(List.of(dataflow.withGeneration(generation)));
         List<TaskStatus.PartitionStatus> partitions = List.of(
-                new TaskStatus.PartitionStatus(0, 60, 100, toNanos(9_000), 0, null),
-                new TaskStatus.PartitionStatus(1, 5, 5, toNanos(1_000), 12_000, null));
+                new TaskStatus.PartitionStatus(0, 60, 100, toNanos(9_000), 0, RecentOutcomes.NONE, null),
+                new TaskStatus.PartitionStatus(1, 5, 5, toNanos(1_000), 12_000, RecentOutcomes.NONE, null));
         TaskStatus task = new TaskStatus(
                 dataflow.id(),
                 1,
                 0,
                 toNanos(1_000),
                 partitions,
-                Map.of(getQuery("q").query().id(), 7L),
+                new RowCounts(Map.of(getQuery("q").query().id(), 7L), Map.of()),
+                Map.of(),
                 Map.of(TaskMetric.LATE_RECORDS, 3L),
-                null);
+                null,
+                QueryDiagnostics.EMPTY);
         control.status = new ClusterStatus(List.of(
                 new ClusterStatus.WorkerStatus("w1", "host:1", 1, ClusterStatus.State.ACTIVE, 20, List.of(task))));
     }

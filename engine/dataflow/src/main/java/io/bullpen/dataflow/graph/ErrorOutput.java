@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.catalog.Json;
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.EvaluationError;
@@ -17,7 +18,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one JSON record for each row that an evaluation error removes from a query. */
-final class ErrorOutput {
+public final class ErrorOutput {
     private static final Json JSON = new Json();
 
     private final StandingQuery query;
@@ -37,6 +38,15 @@ final class ErrorOutput {
                     new Position(times.read().getWords()[row], sequences.read().getWords()[row]);
             outputs.forEach(output -> output.writeError(position, error));
         };
+    }
+
+    /** Returns the {@code reason} of the first of the encoded error {@code records}. */
+    public static String readFirstReason(ByteSlice records) {
+        ByteReader source = new ByteReader(records);
+        ByteReader body = new ByteReader(source.readBytes(source.readInt()));
+        var _ = body.readString();
+        return String.valueOf(JSON.decodeValue(body.readBytes(body.readVarintAsInt()), Map.class)
+                .get("reason"));
     }
 
     private void writeError(Position position, EvaluationError error) {

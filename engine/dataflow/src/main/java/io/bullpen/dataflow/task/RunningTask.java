@@ -103,6 +103,8 @@ final class RunningTask {
     TaskStatus sampleStatus() {
         runner.measureState(stateMonitor);
         Map<TaskMetric, Long> metrics = new EnumMap<>(context.metrics());
+        metrics.put(TaskMetric.FETCH_WAIT_MILLIS, reader.getFetchWaitMillis());
+        metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
         metrics.put(TaskMetric.BUFFERED_BYTES, reader.getBuffer().getBufferedBytes());
         metrics.put(TaskMetric.SPILLED_BYTES, reader.getBuffer().getSpilledBytes());
         metrics.put(TaskMetric.UNCOMMITTED_BYTES, sink.getUncommittedBytes());
@@ -115,7 +117,8 @@ final class RunningTask {
                 id.index(),
                 sink.getCommittedPosition().timeNanos(),
                 reader.sampleStatus(),
-                sink.copyCommittedRowCounts(),
+                sink.getCommittedRowCounts(),
+                sink.listRecentErrors(),
                 metrics,
                 checkpoints.getLastComplete(),
                 stateMonitor.getDiagnostics());

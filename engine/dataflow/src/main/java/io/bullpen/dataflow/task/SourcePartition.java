@@ -15,6 +15,7 @@ import java.util.Deque;
 final class SourcePartition {
     private final int index;
     private final PartitionWatermark watermark;
+    private final PartitionMonitor monitor;
     /** The fetches that may hold unreleased rows, oldest first. */
     private final Deque<Segment> segments = new ArrayDeque<>();
 
@@ -23,8 +24,7 @@ final class SourcePartition {
     private long endOffset;
     private boolean awaitingBound;
     private RecordCounts counts;
-    private long reportedWatermarkNanos;
-    private long advancedMillis;
+    private String lastRejection = "";
 
     private record Segment(SourcePoint start, long maxTimeNanos) {}
 
@@ -34,8 +34,7 @@ final class SourcePartition {
         endOffset = start.offset();
         watermark = new PartitionWatermark(table, index, start.watermarkNanos());
         counts = start.counts();
-        reportedWatermarkNanos = start.watermarkNanos();
-        advancedMillis = nowMillis;
+        monitor = new PartitionMonitor(start, nowMillis);
     }
 
     int getIndex() {
@@ -74,6 +73,10 @@ final class SourcePartition {
         awaitingBound = awaitingBound && !watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos());
     }
 
+    void setLastRejection(String detail) {
+        lastRejection = detail;
+    }
+
     void awaitBound() {
         awaitingBound = true;
     }
@@ -102,17 +105,14 @@ final class SourcePartition {
 
     TaskStatus.PartitionStatus sampleStatus(Scheduler clock) {
         long nowMillis = clock.getElapsedMillis();
-        long watermarkNanos = watermark.getNanos();
-        if (watermarkNanos > reportedWatermarkNanos) {
-            reportedWatermarkNanos = watermarkNanos;
-            advancedMillis = nowMillis;
-        }
+        monitor.addSample(getPoint(), nowMillis);
         return new TaskStatus.PartitionStatus(
                 index,
                 nextOffset,
                 endOffset,
-                watermarkNanos,
-                nowMillis - advancedMillis,
+                watermark.getNanos(),
+                nowMillis - monitor.getLastAdvanceMillis(),
+                monitor.computeOutcomes(counts, lastRejection),
                 awaitingBound ? watermark.getArrivalCheck().createRequest(clock.getEpochNanos()) : null);
     }
 }

@@ -42,6 +42,7 @@ final class SourceReader {
     private long heldVersion = -1;
     private long maxFetchedTimeNanos;
     private boolean fetching;
+    private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
 
     SourceReader(TaskContext context, StreamEntry stream, TransactionalSink sink, Runnable progressListener) {
@@ -112,6 +113,10 @@ final class SourceReader {
                 .toList();
     }
 
+    long getFetchWaitMillis() {
+        return fetching && heldFetch == null ? context.scope().getElapsedMillis() - fetchStartMillis : 0;
+    }
+
     List<TaskStatus.PartitionStatus> sampleStatus() {
 
         return partitions.stream()
@@ -132,6 +137,7 @@ final class SourceReader {
             return;
         }
         fetching = true;
+        fetchStartMillis = context.scope().getElapsedMillis();
         if (reader == null) {
             openReader();
             return;
@@ -140,11 +146,11 @@ final class SourceReader {
         List<PartitionFetch> requests = selected.stream()
                 .map(partition -> createFetch(partition, partition.getReadPosition(), maxBytes))
                 .toList();
-        long startMillis = context.scope().getElapsedMillis();
+
         context.scope()
                 .whenDone(
                         reader.fetch(requests, FETCH_WAIT_MILLIS),
-                        results -> onFetched(selected, results, startMillis),
+                        results -> onFetched(selected, results),
                         this::onFetchFailure);
     }
 
@@ -185,9 +191,9 @@ final class SourceReader {
         context.scope().fail(MissingData.translateFailure("source records", failure));
     }
 
-    private void onFetched(List<SourcePartition> selected, List<FetchedRecords> results, long startMillis) {
+    private void onFetched(List<SourcePartition> selected, List<FetchedRecords> results) {
         if (catalogVersion <= heldVersion) {
-            heldFetch = () -> onFetched(selected, results, startMillis);
+            heldFetch = () -> onFetched(selected, results);
             return;
         }
         boolean behind = false;
@@ -201,7 +207,7 @@ final class SourceReader {
         sink.flush();
         progressListener.run();
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
-        long nextFetchMillis = behind ? startMillis : startMillis + context.getStepIntervalMillis() / 4;
+        long nextFetchMillis = behind ? fetchStartMillis : fetchStartMillis + context.getStepIntervalMillis() / 4;
         context.scope()
                 .schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), this::resumeFetching);
     }
@@ -261,6 +267,7 @@ final class SourceReader {
                 break;
             } else if (kind != RecordClassifier.Kind.HEARTBEAT) {
                 sideOutputs.addRejected(partition, record, kind, classifier.getDetail());
+                partition.setLastRejection(classifier.getDetail());
                 rejectedCount++;
             }
         } while (++row < firstRow + count && record.advance());

@@ -33,7 +33,11 @@ public enum TaskMetric {
     /** Gauge: operator state. */
     STATE_BYTES,
     /** Gauge: one thread's share of the state that its worker may hold. */
-    STATE_LIMIT_BYTES;
+    STATE_LIMIT_BYTES,
+    /** Gauge: how long the current fetch of the source has been unanswered. */
+    FETCH_WAIT_MILLIS,
+    /** Gauge: how long the current commit has been in progress. */
+    COMMIT_WAIT_MILLIS;
 
     public boolean isGauge() {
         return compareTo(LAST_COMMIT_MILLIS) >= 0;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The progress of one task. Counters start at 0 in each generation.
  *
  * @param committedNanos the event time below which the task's output is committed
- * @param outputRowCounts by query ID, the result rows that this task has committed
+ * @param rowCounts the records that this task has committed
+ * @param recentErrors by query ID, the reason of an evaluation error that this task has committed in the last minutes
  * @param lastCheckpoint the dataflow's last complete checkpoint, which only task 0 reports
  */
 public record TaskStatus(
@@ -18,32 +20,12 @@ public record TaskStatus(
         int taskIndex,
         long committedNanos,
         List<PartitionStatus> partitions,
-        Map<Integer, Long> outputRowCounts,
+        RowCounts rowCounts,
+        Map<Integer, String> recentErrors,
         Map<TaskMetric, Long> metrics,
         @Nullable CheckpointStatus lastCheckpoint,
         QueryDiagnostics diagnostics) {
 
-    /** Creates a status without diagnostics. */
-    public TaskStatus(
-            int dataflowId,
-            int generation,
-            int taskIndex,
-            long committedNanos,
-            List<PartitionStatus> partitions,
-            Map<Integer, Long> outputRowCounts,
-            Map<TaskMetric, Long> metrics,
-            @Nullable CheckpointStatus lastCheckpoint) {
-        this(
-                dataflowId,
-                generation,
-                taskIndex,
-                committedNanos,
-                partitions,
-                outputRowCounts,
-                metrics,
-                lastCheckpoint,
-                QueryDiagnostics.EMPTY);
-    }
     /**
      * The progress of one source partition.
      *
@@ -56,6 +38,7 @@ public record TaskStatus(
             long endOffset,
             long watermarkNanos,
             long stalledMillis,
+            RecentOutcomes outcomes,
             @Nullable BoundRequest boundRequest) {}
 
     /** A complete checkpoint, with the time from its cut to its completion. */

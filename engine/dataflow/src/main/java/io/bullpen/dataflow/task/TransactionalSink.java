@@ -2,6 +2,7 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.RowCounts;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.environment.log.LogPartition;
@@ -9,8 +10,6 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.plan.physical.StandingQuery;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,18 +32,21 @@ final class TransactionalSink {
     private final Map<Integer, String> topicsByQuery = new HashMap<>();
     private final Map<Integer, Long> sideOutputOffsets = new TreeMap<>();
     private final Map<Integer, ReadPosition> readPositions = new TreeMap<>();
-    private final Map<Integer, Long> committedRowCounts = new TreeMap<>();
+    private final OutputCounter counter;
+    private RowCounts committedRowCounts = RowCounts.ZERO;
     private Transaction next = new Transaction();
     private Position position;
     private Position committedPosition;
     private long uncommittedBytes;
     private boolean committing;
+    private long commitStartMillis;
 
     private static final class Transaction {
         final List<RecordChunk> chunks = new ArrayList<>();
-        final Int2LongMap rowCountsByQuery = new Int2LongOpenHashMap();
+
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         long byteCount;
+        long resultRowCount;
         long errorRowCount;
         int stepCount;
         boolean storesReadPositions;
@@ -54,6 +56,7 @@ final class TransactionalSink {
         this.context = context;
         this.writer = writer;
         this.commitListener = commitListener;
+        counter = new OutputCounter(context.scope());
         position = context.getCheckpoint().position();
         committedPosition = position;
     }
@@ -61,19 +64,20 @@ final class TransactionalSink {
     void onCatalog(Catalog catalog) {
         topicsByQuery.clear();
         catalog.queries().forEach((id, entry) -> topicsByQuery.put(id, entry.topic()));
-        committedRowCounts.keySet().retainAll(topicsByQuery.keySet());
+        counter.retainQueries(topicsByQuery.keySet());
     }
 
     /** Adds all of this writer's rows of the step that ends at {@code end}. The future completes on the task's thread. */
     CompletableFuture<Void> addStep(Position end, List<TaskGraph.OutputChunk> chunks) {
         for (TaskGraph.OutputChunk chunk : chunks) {
+            counter.countChunk(chunk);
             if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
                 addChunk(new RecordChunk(context.host().getNamespace().getErrorPartition(), chunk.records()));
                 next.errorRowCount += chunk.rowCount();
             } else {
                 String topic = Objects.requireNonNull(topicsByQuery.get(chunk.queryId()));
                 addChunk(new RecordChunk(new LogPartition(topic, chunk.output()), chunk.records()));
-                next.rowCountsByQuery.mergeLong(chunk.queryId(), chunk.rowCount(), Long::sum);
+                next.resultRowCount += chunk.rowCount();
             }
         }
         next.stepCount++;
@@ -111,15 +115,17 @@ final class TransactionalSink {
             return;
         }
         TaskId id = context.id();
-        PositionLog.Progress progress =
-                new PositionLog.WriterProgress(id.generation(), id.index(), end, sideOutputOffsets, readPositions);
+        RowCounts rowCounts = counter.copyCounts();
+        PositionLog.Progress progress = new PositionLog.WriterProgress(
+                id.generation(), id.index(), end, sideOutputOffsets, readPositions, rowCounts);
         transaction.chunks.add(PositionLog.encodeProgress(context.host().getNamespace(), id.dataflowId(), progress));
         committing = true;
-        long startMillis = context.scope().getElapsedMillis();
+        commitStartMillis = context.scope().getElapsedMillis();
         context.scope().whenDone(writer.commit(List.copyOf(transaction.chunks)), _ -> {
             committing = false;
+            committedRowCounts = rowCounts;
             context.addToMetric(TaskMetric.COMMITS, 1);
-            long durationMillis = context.scope().getElapsedMillis() - startMillis;
+            long durationMillis = context.scope().getElapsedMillis() - commitStartMillis;
             context.metrics().put(TaskMetric.LAST_COMMIT_MILLIS, durationMillis);
             LOGGER.debug(
                     "task={} commit_steps={} bytes={} duration={} end={}",
@@ -150,8 +156,16 @@ final class TransactionalSink {
         return committedPosition;
     }
 
-    Map<Integer, Long> copyCommittedRowCounts() {
-        return new TreeMap<>(committedRowCounts);
+    RowCounts getCommittedRowCounts() {
+        return committedRowCounts;
+    }
+
+    Map<Integer, String> listRecentErrors() {
+        return counter.listRecentErrors();
+    }
+
+    long getCommitWaitMillis() {
+        return committing ? context.scope().getElapsedMillis() - commitStartMillis : 0;
     }
 
     private void addChunk(RecordChunk chunk) {
@@ -165,10 +179,7 @@ final class TransactionalSink {
         uncommittedBytes -= transaction.byteCount;
         context.addToMetric(TaskMetric.OUTPUT_BYTES, transaction.byteCount);
         context.addToMetric(TaskMetric.ERROR_ROWS, transaction.errorRowCount);
-        transaction.rowCountsByQuery.forEach((queryId, rowCount) -> {
-            context.addToMetric(TaskMetric.OUTPUT_ROWS, rowCount);
-            committedRowCounts.merge(queryId, rowCount, Long::sum);
-        });
+        context.addToMetric(TaskMetric.OUTPUT_ROWS, transaction.resultRowCount);
         transaction.committed.complete(null);
         flush();
         commitListener.run();

@@ -1,15 +1,66 @@
 package io.bullpen.cluster.coordinator;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.RowCounts;
 import io.bullpen.dataflow.task.TaskStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** The leader's view of the workers. */
-public record ClusterStatus(List<WorkerStatus> workers) {
+/**
+ * The leader's view of the workers.
+ *
+ * @param lastCompleteCounts by dataflow ID, {@link #listRowCounts} when all of its tasks last reported
+ * @param logSilenceMillis the time since the log last answered this coordinator
+ */
+public record ClusterStatus(
+        List<WorkerStatus> workers, Map<Integer, List<RowCounts>> lastCompleteCounts, long logSilenceMillis) {
+    private static final int LOG_OUTAGE_MILLIS = 3000;
+
+    public ClusterStatus(List<WorkerStatus> workers) {
+        this(workers, Map.of(), 0);
+    }
+
+    /** Returns counts whose sum is what {@code dataflow} has committed, if {@code tasks} are all of its tasks. */
+    public static List<RowCounts> listRowCounts(DataflowEntry dataflow, List<TaskStatus> tasks) {
+        return Stream.concat(
+                        Stream.of(dataflow.proposeGeneration().recovery().rowCounts()),
+                        tasks.stream().map(TaskStatus::rowCounts))
+                .toList();
+    }
+
+    /** Returns a message for users if the log does not answer. */
+    public Optional<String> explainLogOutage() {
+        return logSilenceMillis < LOG_OUTAGE_MILLIS
+                ? Optional.empty()
+                : Optional.of(
+                        "Kafka has not answered the coordinator for %d s; check the brokers and the network to them"
+                                .formatted(TimeUnit.MILLISECONDS.toSeconds(logSilenceMillis)));
+    }
+
+    ClusterStatus withLogSilence(long silenceMillis) {
+        return new ClusterStatus(workers, lastCompleteCounts, silenceMillis);
+    }
+
+    /** Takes the counts of a recovering dataflow from {@code previous}, so that its totals do not fall meanwhile. */
+    ClusterStatus withCompleteCounts(Catalog catalog, ClusterStatus previous) {
+        Map<Integer, List<RowCounts>> counts = new HashMap<>();
+        catalog.dataflows()
+                .forEach((id, dataflow) -> counts.put(
+                        id,
+                        isRunning(dataflow)
+                                ? listRowCounts(dataflow, listTasks(dataflow))
+                                : previous.lastCompleteCounts.getOrDefault(id, List.of())));
+        return new ClusterStatus(workers, counts, logSilenceMillis);
+    }
+
     /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */
     public List<TaskStatus> listTasks(DataflowEntry dataflow) {
         Generation generation = dataflow.generation();

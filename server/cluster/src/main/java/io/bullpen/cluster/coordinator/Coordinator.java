@@ -82,7 +82,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     @Override
     public ClusterStatus getStatus() {
         Leader current = leader;
-        return current == null ? new ClusterStatus(List.of()) : current.getStatus();
+        ClusterStatus status = current == null ? new ClusterStatus(List.of()) : current.getStatus();
+        return status.withLogSilence(catalogLog.getSilenceMillis());
     }
 
     @Override

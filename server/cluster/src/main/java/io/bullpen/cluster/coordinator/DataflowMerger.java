@@ -2,9 +2,9 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
-import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.ReplayMark;
@@ -146,26 +146,30 @@ final class DataflowMerger {
         if (source == null || remainingMillis <= 0) {
             return cancelMerge(primary, merge);
         }
-        CompletableFuture<Optional<Checkpoint>> timeout = new CompletableFuture<>();
+        CompletableFuture<Optional<Generation.Recovery>> timeout = new CompletableFuture<>();
         term.schedule(remainingMillis, () -> timeout.complete(Optional.empty()));
         return PositionLog.readRecovery(
-                        environment.log(), environment.namespace(), source.id(), source.proposeGeneration(), List.of())
-                .thenApply(recovery -> Optional.of(recovery.checkpoint()))
+                        environment.log(),
+                        environment.namespace(),
+                        source.id(),
+                        source.proposeGeneration(),
+                        control.getCatalog().listQueries(source.id()))
+                .thenApply(Optional::of)
                 .applyToEither(
                         timeout,
-                        last -> last.filter(
-                                checkpoint -> checkpoint.position().equals(Position.atTime(merge.timeNanos()))))
+                        last -> last.filter(recovery ->
+                                recovery.checkpoint().position().equals(Position.atTime(merge.timeNanos()))))
                 .thenComposeAsync(
-                        checkpoint -> {
-                            if (checkpoint.isEmpty()) {
+                        recovery -> {
+                            if (recovery.isEmpty()) {
                                 return CompletableFuture.completedFuture(control.getCatalog());
                             }
                             var mark = new ReplayMark(
                                     source.id(),
                                     merge.timeNanos(),
-                                    checkpoint.get().replayPoints());
+                                    recovery.get().checkpoint().replayPoints());
                             return hasCommittedSideOutputs(source, mark)
-                                    ? completeMerge(primary, merge, checkpoint.get())
+                                    ? completeMerge(primary, merge, recovery.get())
                                     : cancelMerge(primary, merge);
                         },
                         term);
@@ -189,7 +193,7 @@ final class DataflowMerger {
     }
 
     /** The source needs no fence: its output up to the checkpoint is committed, and it starts no further step. */
-    private CompletableFuture<Catalog> completeMerge(DataflowEntry primary, Merge merge, Checkpoint checkpoint) {
+    private CompletableFuture<Catalog> completeMerge(DataflowEntry primary, Merge merge, Generation.Recovery source) {
         return control.recordChanges(catalog -> {
             if (!catalog.listMerges(primary.id()).contains(merge)
                     || !catalog.dataflows().containsKey(merge.sourceId())) {
@@ -204,7 +208,9 @@ final class DataflowMerger {
             // Heartbeats have yet to show the latency that this merge causes.
             nextAttemptMillis = term.getElapsedMillis() + FIRST_BACKOFF_MILLIS;
             return List.of(new CatalogChange.CompleteMerge(
-                    primary.id(), new Merge(merge.sourceId(), merge.timeNanos(), checkpoint)));
+                    primary.id(),
+                    new Merge(merge.sourceId(), merge.timeNanos(), source.checkpoint()),
+                    source.rowCounts()));
         });
     }
 

@@ -59,7 +59,7 @@ final class Leader {
         samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextOperation();
-            status = membership.sampleStatus();
+            status = membership.sampleStatus().withCompleteCounts(writer.getCatalog(), status);
         });
         term.addCloseAction(
                 () -> operations.forEach(

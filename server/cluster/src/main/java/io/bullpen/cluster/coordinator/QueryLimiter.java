@@ -40,7 +40,8 @@ final class QueryLimiter {
     private record OutputSample(int generation, long minNanos, long maxNanos, Map<Integer, Long> rowCounts) {
         static OutputSample of(List<TaskStatus> tasks) {
             Map<Integer, Long> rowCounts = new HashMap<>();
-            tasks.forEach(task -> task.outputRowCounts().forEach((id, count) -> rowCounts.merge(id, count, Long::sum)));
+            tasks.forEach(
+                    task -> task.rowCounts().results().forEach((id, count) -> rowCounts.merge(id, count, Long::sum)));
             LongSummaryStatistics times =
                     tasks.stream().mapToLong(TaskStatus::committedNanos).summaryStatistics();
             return new OutputSample(tasks.getFirst().generation(), times.getMin(), times.getMax(), rowCounts);

@@ -20,6 +20,9 @@ const PAGES = [
   { path: "sql", title: "SQL", open: openEditor },
 ];
 
+/** A paused or unreachable coordinator neither answers a request nor refuses it. */
+const ANSWER_TIMEOUT_SECONDS = 3;
+
 let pageController = new AbortController();
 
 function showPage() {
@@ -42,19 +45,27 @@ function showPage() {
 async function refreshUntilAborted({ refresh, intervalMillis = 1000 }, signal) {
   while (refresh && !signal.aborted) {
     if (!document.hidden) {
+      const requestTime = new Date().toISOString().slice(11, 19);
+      const timeout = setTimeout(
+        () => signal.aborted || showFailure(`the coordinator has not answered since ${requestTime}`),
+        ANSWER_TIMEOUT_SECONDS * 1000,
+      );
       try {
         await refresh();
         showFailure("");
       } catch (error) {
-        showFailure(signal.aborted ? "" : `This page is not up to date: ${error.message}`);
+        showFailure(signal.aborted ? "" : error.message);
+      } finally {
+        clearTimeout(timeout);
       }
     }
     await new Promise((resolve) => setTimeout(resolve, intervalMillis));
   }
 }
 
-function showFailure(message) {
-  Object.assign(document.querySelector("#failure"), { textContent: message, hidden: !message });
+function showFailure(cause) {
+  const textContent = cause && `This page is not up to date: ${cause}`;
+  Object.assign(document.querySelector("#failure"), { textContent, hidden: !cause });
 }
 
 addEventListener("hashchange", showPage);

@@ -14,6 +14,7 @@ import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.source.StreamTail;
+import io.bullpen.session.status.FirstWindow;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.binder.QueryTranslator;
@@ -68,7 +69,9 @@ final class QueryCreation {
                             .exceptionally(_ -> false)
                     : CompletableFuture.completedFuture(false));
         }
-        return open.thenCompose(_ -> startQueries()).thenApply(_ -> versions.size());
+        return open.thenCompose(_ -> startQueries())
+                .thenAccept(this::reportOmittedWindows)
+                .thenApply(_ -> versions.size());
     }
 
     private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
@@ -144,6 +147,16 @@ final class QueryCreation {
         return startNanos == null
                 ? placement.startAtLatest(tails, topics)
                 : topics.thenCompose(_ -> placement.startAtTime(startNanos, this::reportSkippedRecords));
+    }
+
+    private void reportOmittedWindows(Catalog catalog) {
+        for (QueryVersion version : versions) {
+            String name = version.draft().name();
+            CatalogLookup.findQuery(catalog, name)
+                    .flatMap(entry -> FirstWindow.findDelayed(entry.query()))
+                    .ifPresent(
+                            first -> context.notices().accept("query \"%s\" %s".formatted(name, first.explainDelay())));
+        }
     }
 
     private void reportSkippedRecords(StartPoints start) {

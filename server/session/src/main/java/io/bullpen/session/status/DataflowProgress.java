@@ -2,19 +2,23 @@ package io.bullpen.session.status;
 
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.dataflow.task.RecentOutcomes;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.dataflow.task.TaskStatus.PartitionStatus;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A dataflow and the reports of the tasks of its latest generation. */
-public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
-    /** Output that waits this long for a partition is reported as stalled. */
-    private static final long STALL_THRESHOLD_MILLIS = 2_000;
+public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, ClusterStatus status) {
+    /** Late or rejected records are reported once they are more than one in this many. */
+    private static final int RECORDS_PER_TOLERATED_LOSS = 100;
 
     /** What a dataflow is doing. */
     public enum State {
@@ -26,7 +30,7 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
     }
 
     public static DataflowProgress of(DataflowEntry dataflow, ClusterStatus status) {
-        return new DataflowProgress(dataflow, status.listTasks(dataflow));
+        return new DataflowProgress(dataflow, status.listTasks(dataflow), status);
     }
 
     public State getState() {
@@ -34,10 +38,13 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
         if (dataflow.error() != null) {
             return State.FAILED;
         }
+        if (status.explainLogOutage().isPresent()) {
+            return State.STALLED;
+        }
         if (!hasAllReports()) {
             return generation == null || generation.number() <= 1 ? State.STARTING : State.RECOVERING;
         }
-        return findStalledPartition().isPresent() ? State.STALLED : State.RUNNING;
+        return new StallDiagnosis(this).explainStall().isPresent() ? State.STALLED : State.RUNNING;
     }
 
     /** Returns why the output does not advance and what the user can do, or null while it advances. */
@@ -45,7 +52,10 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
         return switch (getState()) {
             case STARTING, RECOVERING -> "waiting for workers to start the tasks; see SHOW WORKERS";
             case RUNNING -> null;
-            case STALLED -> explainStall(findStalledPartition().orElseThrow());
+            case STALLED ->
+                status.explainLogOutage()
+                        .or(new StallDiagnosis(this)::explainStall)
+                        .orElseThrow();
             case FAILED ->
                 "%s; to continue with empty state and keep the published results, run ALTER TABLE \"%s\" RESUME AFTER GAP"
                         .formatted(dataflow.error(), dataflow.table());
@@ -59,11 +69,36 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
                 : Long.MIN_VALUE;
     }
 
-    /** Returns the result rows that the latest generation has committed. */
+    /** Returns the committed result rows of a query, including those of earlier generations and merged dataflows. */
     public long countRows(int queryId) {
-        return tasks.stream()
-                .mapToLong(task -> task.outputRowCounts().getOrDefault(queryId, 0L))
-                .sum();
+        return sumCounts(counts -> counts.countResults(queryId));
+    }
+
+    /** Returns the rows that evaluation errors have removed from a query, over the same time as {@link #countRows}. */
+    public long countErrors(int queryId) {
+        return sumCounts(counts -> counts.countErrors(queryId));
+    }
+
+    /** Describes the recent source records that reach no query, unless they are few. */
+    List<String> describeExcludedRecords() {
+        List<RecentOutcomes> outcomes =
+                listPartitions().stream().map(PartitionStatus::outcomes).toList();
+        RecordCounts counts =
+                outcomes.stream().map(RecentOutcomes::recent).reduce(RecordCounts.ZERO, RecordCounts::plus);
+        long toleratedCount = counts.getTotal() / RECORDS_PER_TOLERATED_LOSS;
+        List<String> descriptions = new ArrayList<>();
+        if (counts.rejected() > toleratedCount) {
+            RecentOutcomes worst = Collections.max(
+                    outcomes,
+                    Comparator.comparingLong(partition -> partition.recent().rejected()));
+            descriptions.add("%d of the last %d records of %s went to its rejected topic (%s)"
+                    .formatted(counts.rejected(), counts.getTotal(), dataflow.table(), worst.lastRejection()));
+        }
+        if (counts.late() > toleratedCount) {
+            descriptions.add("%d of the last %d records of %s went to its late topic"
+                    .formatted(counts.late(), counts.getTotal(), dataflow.table()));
+        }
+        return descriptions;
     }
 
     public List<PartitionStatus> listPartitions() {
@@ -95,24 +130,13 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks) {
                 && tasks.size() >= generation.tasks().size();
     }
 
-    private Optional<PartitionStatus> findStalledPartition() {
-        return listBlockingPartitions().stream()
-                .filter(partition -> partition.stalledMillis() >= STALL_THRESHOLD_MILLIS)
-                .findFirst();
-    }
-
-    private String explainStall(PartitionStatus partition) {
-        int otherCount = listBlockingPartitions().size() - 1;
-        String stall = "partition %d%s of %s has held the output for %d s"
-                .formatted(
-                        partition.partition(),
-                        otherCount == 0 ? "" : " (and %d more)".formatted(otherCount),
-                        dataflow.table(),
-                        Duration.ofMillis(partition.stalledMillis()).toSeconds());
-        return computeLag(partition) > 0
-                ? "%s with %d unread records; check SHOW TASKS, the brokers and open producer transactions"
-                        .formatted(stall, computeLag(partition))
-                : "%s and is read to its end; produce a newer record or a heartbeat, or run ALTER TABLE %s ADVANCE WATERMARK"
-                        .formatted(stall, dataflow.table());
+    private long sumCounts(ToLongFunction<RowCounts> selector) {
+        long reportedCount = ClusterStatus.listRowCounts(dataflow, tasks).stream()
+                .mapToLong(selector)
+                .sum();
+        long earlierCount = status.lastCompleteCounts().getOrDefault(dataflow.id(), List.of()).stream()
+                .mapToLong(selector)
+                .sum();
+        return Math.max(reportedCount, earlierCount);
     }
 }

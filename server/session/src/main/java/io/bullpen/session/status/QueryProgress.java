@@ -5,7 +5,9 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.runtime.stateless.DroppedRows;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +21,32 @@ public record QueryProgress(QueryEntry entry, DataflowProgress progress) {
         return isCatchingUp() ? "catching-up" : StatusViews.formatConstant(progress.getState());
     }
 
-    /** Returns what holds the output and which rows the joins have dropped, or null if there is nothing to report. */
+    /** Returns what holds the output and which rows are missing from it, or null if there is nothing to report. */
     public @Nullable String explainState() {
-        String detail = Stream.concat(Stream.ofNullable(explainDelay()), describeDroppedRows())
+        String detail = Stream.of(
+                        Stream.ofNullable(explainDelay()),
+                        progress.describeExcludedRecords().stream(),
+                        describeMissingResults(),
+                        describeDroppedRows())
+                .flatMap(Function.identity())
                 .collect(Collectors.joining("; "));
         return detail.isEmpty() ? null : detail;
+    }
+
+    /** Returns phrases, with the query as their implied subject, about results that a running query does not produce. */
+    Stream<String> describeMissingResults() {
+        int queryId = entry.query().id();
+        Optional<String> firstWindow = FirstWindow.findDelayed(entry.query())
+                .filter(first -> entry.suspension() == null
+                        && Math.max(progress.getCommittedNanos(), entry.outputStartNanos()) < first.endNanos())
+                .filter(_ -> progress.getCommittedNanos() != Long.MIN_VALUE)
+                .map(FirstWindow::explainDelay);
+        Optional<String> errors = progress.tasks().stream()
+                .flatMap(task -> Stream.ofNullable(task.recentErrors().get(queryId)))
+                .findFirst()
+                .map(reason -> "has lost %d rows to evaluation errors such as %s, which the error topic lists"
+                        .formatted(progress.countErrors(queryId), reason));
+        return Stream.concat(firstWindow.stream(), errors.stream());
     }
 
     private boolean isCatchingUp() {

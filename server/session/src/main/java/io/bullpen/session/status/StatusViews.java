@@ -71,13 +71,35 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .build();
     }
 
-    public ResultTable listQueries() {
-        List<QueryProgress> rows = CatalogLookup.listCurrentQueries(catalog).stream()
+    /** Returns everything that delays output or removes rows from it, with each cause once. */
+    public List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        status.explainLogOutage().ifPresent(problems::add);
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            DataflowProgress progress = DataflowProgress.of(dataflow, status);
+            Optional.ofNullable(progress.explainState()).ifPresent(problems::add);
+            problems.addAll(progress.describeExcludedRecords());
+        }
+        for (QueryProgress query : listQueryProgress()) {
+            Stream<String> suspension = Stream.ofNullable(query.entry().suspension())
+                    .map(reason -> "is %s: %s".formatted(query.formatState(), reason));
+            Stream.concat(suspension, query.describeMissingResults())
+                    .forEach(problem -> problems.add(
+                            "query %s %s".formatted(query.entry().query().name(), problem)));
+        }
+        return problems.stream().distinct().toList();
+    }
+
+    private List<QueryProgress> listQueryProgress() {
+        return CatalogLookup.listCurrentQueries(catalog).stream()
                 .sorted(Comparator.comparing(entry -> entry.query().name()))
                 .map(entry -> new QueryProgress(
                         entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)))
                 .toList();
-        return new ResultTableBuilder<>(rows)
+    }
+
+    public ResultTable listQueries() {
+        return new ResultTableBuilder<>(listQueryProgress())
                 .addText("name", row -> row.entry().query().name())
                 .addText("state", QueryProgress::formatState)
                 .addText("strategy", row -> Planner.formatStrategy(CatalogLookup.getStrategy(catalog, row.entry())))
@@ -89,6 +111,9 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                         "rows",
                         row -> row.progress().countRows(row.entry().query().id()))
                 .addText("detail", QueryProgress::explainState)
+                .addInteger(
+                        "error_rows",
+                        row -> row.progress().countErrors(row.entry().query().id()))
                 .build();
     }
 

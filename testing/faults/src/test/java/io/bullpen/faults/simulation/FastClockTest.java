@@ -1,9 +1,9 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.catalog.ArrivalBound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
@@ -162,7 +162,9 @@ class FastClockTest extends ClusterFixture {
         runFeed(5000);
 
         assertOutputEqualsReference();
-        assertThat(getCatalog().getStream("events").arrivalBounds()).extracting(ArrivalBound::timeNanos).containsExactly(Long.MAX_VALUE);
+        assertThat(getCatalog().getStream("events").arrivalBounds())
+                .extracting(ArrivalBound::timeNanos)
+                .containsExactly(Long.MAX_VALUE);
     }
 
     private void appendFastEvent(long clockErrorMillis) {

@@ -1,0 +1,25 @@
+# A status that names the cause
+
+## Stalls
+
+Every failure stops some watermark, and the status looked only at watermarks. With Kafka down it reported a partition as "read to
+its end", from an end offset that was as old as the outage, and advised `ADVANCE WATERMARK`, which would have made records late.
+
+Waiting for a Kafka error does not help, because the client retries for much longer than an operator waits. So the status uses
+silence: the age of the coordinator's last catalog fetch, and of each task's unanswered fetch and commit. The fetch threshold halves once a
+partition counts as stalled. With equal thresholds, the watermark's timer would expire first and show the wrong advice for a moment.
+
+The console had the same fault in the browser: it reported a failed request, but a paused coordinator neither answers nor fails. A timer now
+marks the page. Aborting the request would also work, but would queue a new one at the paused process every few seconds.
+
+## Row counts
+
+| Option | Outcome |
+| --- | --- |
+| The offsets of the result topic | They include transaction markers and aborted rows. Not built. |
+| The leader adds up the last heartbeats of each generation | Misses the commits after a lost worker's last heartbeat, and starts at 0 with each leader. Not built. |
+| Counts in the checkpoint | Exact, but the total falls at a recovery and climbs back during the replay. Not built. |
+| Each writer stores its counts in the position record of the same transaction | Chosen. Exact, and a recovery already reads those records. Each grows by one entry for every query for which that task has written rows. |
+
+Between the loss of a worker and the next generation the true sum is unknown. Showing NULL would break scripts, and a lower number
+would look like a counter reset to Prometheus, so the leader keeps the last complete reports.

@@ -1,0 +1,44 @@
+package io.bullpen.session.status;
+
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.session.value.ValueText;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * The first whole window of a query that starts within a long window.
+ *
+ * @param omittedStartNanos the start of the earliest window that contains the query's start time
+ */
+public record FirstWindow(long endNanos, long omittedStartNanos) {
+    /** A shorter wait for the first result needs no explanation. */
+    private static final long MIN_DELAY_NANOS = Duration.ofMinutes(2).toNanos();
+
+    public static Optional<FirstWindow> findDelayed(StandingQuery query) {
+        long startNanos = query.startNanos();
+        if (startNanos == Long.MIN_VALUE) {
+            return Optional.empty();
+        }
+        return query.plan().getTimeRequirements().windows().stream()
+                .map(window -> of(window, startNanos))
+                .filter(first ->
+                        first.omittedStartNanos() < startNanos && first.endNanos() - startNanos > MIN_DELAY_NANOS)
+                .max(Comparator.comparingLong(FirstWindow::endNanos));
+    }
+
+    public String explainDelay() {
+        return "emits nothing before %s, because it omits windows that began before its start; to include them, create it with 'start' = '%s'"
+                .formatted(ValueText.formatTimestamp(endNanos), ValueText.formatTimestamp(omittedStartNanos));
+    }
+
+    private static FirstWindow of(Window window, long startNanos) {
+        boolean cumulative = window.kind() == Window.Kind.CUMULATE;
+        long periodNanos = cumulative ? window.sizeNanos() : window.slideNanos();
+        long firstStartNanos = startNanos + Math.floorMod(window.offsetNanos() - startNanos, periodNanos);
+        return new FirstWindow(
+                firstStartNanos + (cumulative ? window.slideNanos() : window.sizeNanos()),
+                firstStartNanos - window.sizeNanos() + (firstStartNanos == startNanos ? periodNanos : 0));
+    }
+}

@@ -1,0 +1,161 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.Coordinator;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.session.SqlEngine;
+import io.bullpen.session.status.QueryProgress;
+import io.bullpen.session.status.StatusViews;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What {@code SHOW QUERIES} and the console's overview say about each kind of problem. */
+class StatusTest extends ClusterFixture {
+    @BeforeEach
+    void startFeed() {
+        startCluster("off");
+        runFeed(5000);
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void namesKafkaAndNeverAPartitionDuringAnOutage() {
+        log.suspendRequests(10_000);
+        for (int round = 0; round < 90; round++) {
+            simulator.runFor(100);
+            assertThat(listProblems()).allMatch(problem -> problem.startsWith("Kafka has not"));
+        }
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("stalled");
+        assertReports("totals", "Kafka has not answered the coordinator for 9 s");
+        runFeed(6000);
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void namesKafkaAfterTheCoordinatorHasLostItsLeadership() {
+        Coordinator coordinator = cluster.findLeader().orElseThrow();
+        SqlEngine engine = new SqlEngine(coordinator, client, Namespace.DEFAULT, InstantSource.system());
+        cluster.getProcess("coordinator").disconnectLog(20_000);
+        simulator.runFor(10_000);
+
+        assertThatThrownBy(engine::findForwardingAddress).hasMessageContaining("Kafka has not answered");
+    }
+
+    @Test
+    void namesAnUnansweredFetchOfTheSource() {
+        cluster.getProcess("worker").delayRequests("events", 20_000);
+        runFeed(5000);
+
+        assertReports("totals", "Kafka has not answered a fetch for events");
+    }
+
+    @Test
+    void namesAnUnfinishedCommit() {
+        cluster.getProcess("worker").delayCommits("bullpen.output", 20_000);
+        runFeed(5000);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("stalled");
+        assertReports("totals", "Kafka has not completed a commit");
+    }
+
+    @Test
+    void namesRejectedRecordsUntilTheyStop() {
+        for (int round = 0; round < 50; round++) {
+            log.appendRecord(
+                    new LogPartition("events", round % 2), null, ByteSlice.ofUtf8("{\"name\":\"k\"}"), Map.of());
+            simulator.runFor(100);
+        }
+        simulator.runFor(1000);
+
+        assertReports("totals", "50 of the last 150 records of events went to its rejected topic");
+        assertThat(getProgress("totals").explainState())
+                .containsPattern("event.time")
+                .doesNotContain("ADVANCE");
+        runFeed(125_000);
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void namesLateRecords() {
+        for (int round = 0; round < 10; round++) {
+            appendEvent(0, 60_000);
+        }
+        runFeed(1000);
+
+        assertReports("totals", "records of events went to its late topic");
+    }
+
+    @Test
+    void namesEvaluationErrorsOnlyForTheirQuery() {
+        execute("CREATE QUERY casts AS SELECT CAST(name AS INT) AS code FROM events");
+        runFeed(4000);
+
+        assertReports("casts", "rows to evaluation errors such as invalid cast");
+        assertThat(getProgress("totals").explainState()).isNull();
+    }
+
+    @Test
+    void namesTheFirstWindowOfADailyQuery() {
+        execute("""
+                CREATE QUERY daily AS SELECT COUNT(*) AS event_count
+                FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE, INTERVAL '1' DAY)
+                GROUP BY window_start, window_end
+                """);
+        runFeed(2000);
+
+        assertReports("daily", "emits nothing before 2027-01-09 00:01:00");
+    }
+
+    @Test
+    void keepsRowCountsThroughAMergeAndRecoveries() {
+        execute("""
+                CREATE QUERY history WITH ('start' = 'earliest') AS
+                SELECT CASE WHEN name = 'k0' THEN 0 ELSE CAST(name AS INT) END AS code FROM events
+                """);
+        long lastCount = 0;
+        for (int round = 1; round <= 450; round++) {
+            if (round == 200 || round == 300) {
+                assertThat(getCatalog().dataflows()).hasSize(1);
+                cluster.getProcess("worker").kill();
+                cluster.restartNode("worker");
+            }
+            runFeed(100);
+            assertThat(countRows("history")).isGreaterThanOrEqualTo(lastCount);
+            lastCount = countRows("history");
+        }
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        cluster.listNodes().forEach(cluster::restartNode);
+        simulator.runFor(15_000);
+
+        QueryProgress history = getProgress("history");
+        assertThat(countRows("totals")).isEqualTo(countRecords("bullpen.results.totals"));
+        assertThat(countRows("history"))
+                .isEqualTo(countRecords("bullpen.results.history"))
+                .isGreaterThan(490);
+        assertThat(history.progress().countErrors(history.entry().query().id()))
+                .isEqualTo(countRecords("bullpen.errors"))
+                .isGreaterThan(490);
+    }
+
+    private long countRows(String name) {
+        QueryProgress query = getProgress(name);
+        return query.progress().countRows(query.entry().query().id());
+    }
+
+    private List<String> listProblems() {
+        return new StatusViews(getCatalog(), cluster.findLeader().orElseThrow().getStatus()).listProblems();
+    }
+
+    private void assertReports(String query, String expectedText) {
+        assertThat(getProgress(query).explainState()).contains(expectedText);
+        assertThat(listProblems()).anyMatch(problem -> problem.contains(expectedText));
+    }
+}
