@@ -35,6 +35,9 @@ also compares the demands.
 | Rebuild only the new calls, and join the states by key | Needs a merge in every state layout, and reads the same records |
 | Rebuild everything in a catch-up dataflow | Chosen. It refuses one case that the first option could serve: a bounded `RANGE` call added beside an unbounded one whose start has expired. |
 
+The first version replayed every `ROWS` frame from the query's start. That would have refused any change to a day's volume
+once the query was older than the retention, although only one day matters. A key that truncates the event time now bounds the replay.
+
 ## When a rebuilt version takes the output
 
 | Option | Outcome |

@@ -2,9 +2,9 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.RequiredHistory;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -66,22 +66,12 @@ public final class CutTimes {
         return Math.max(endNanos, suspended.outputStartNanos());
     }
 
-    /** Returns true if a result can depend on a row of any age. That includes a ROWS frame, whose key may be rare. */
-    public static boolean hasUnboundedHistory(LogicalPlan plan) {
-        return plan.getTimeRequirements().frames().stream()
-                .anyMatch(frame -> frame.unit() == Frame.Unit.ROWS || frame.preceding() == Frame.UNBOUNDED);
-    }
-
     /** Returns the time of the first row from {@code originNanos} on which the results from {@code timeNanos} can depend. */
     public static long findReplayStart(LogicalPlan plan, long originNanos, long timeNanos) {
-        if (hasUnboundedHistory(plan)) {
-            return originNanos;
-        }
-        long historyNanos = sumSizes(listWindows(plan))
-                + plan.getTimeRequirements().frames().stream()
-                        .mapToLong(Frame::preceding)
-                        .sum();
-        return Math.max(timeNanos, originNanos + historyNanos) - historyNanos;
+        long historyNanos = RequiredHistory.computeNanos(plan);
+        return historyNanos == RequiredHistory.UNBOUNDED || timeNanos < Long.MIN_VALUE + historyNanos
+                ? originNanos
+                : Math.max(originNanos, timeNanos - historyNanos);
     }
 
     private static boolean haveEqualWindows(QueryEntry old, LogicalPlan newPlan) {

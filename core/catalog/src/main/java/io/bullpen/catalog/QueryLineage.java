@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.logical.RequiredHistory;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,7 +34,7 @@ public record QueryLineage(List<QueryEntry> versions) {
      */
     public QueryEntry getOrigin() {
         return listWriters().reversed().stream()
-                .filter(entry -> CutTimes.hasUnboundedHistory(entry.query().plan()))
+                .filter(entry -> RequiredHistory.computeNanos(entry.query().plan()) == RequiredHistory.UNBOUNDED)
                 .findFirst()
                 .orElse(versions.getFirst());
     }

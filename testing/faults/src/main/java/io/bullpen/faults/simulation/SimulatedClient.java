@@ -54,6 +54,7 @@ final class SimulatedClient {
                     + " GROUP BY name, window_start, window_end",
             "SELECT category, window_end, SUM(amount) AS s FROM " + HOP
                     + " e JOIN names n ON e.name = n.name GROUP BY category, window_start, window_end",
+            "SELECT name, SUM(amount) OVER (PARTITION BY name, FLOOR(event_time TO SECOND) ORDER BY event_time) AS v FROM events",
             "SELECT name, EMA(amount, 0.1) OVER (PARTITION BY name ORDER BY event_time) AS v FROM events",
             "SELECT window_end, COUNT(DISTINCT name) AS c, SUM(amount) AS s FROM " + HOP.replace("HOP", "CUMULATE")
                     + " GROUP BY window_start, window_end",

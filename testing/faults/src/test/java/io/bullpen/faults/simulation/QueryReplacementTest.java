@@ -97,14 +97,21 @@ class QueryReplacementTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
-    @Test
-    void rebuildsARangeFrameFromTheRetainedRecords() {
-        String ranged = TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '2' SECOND");
-        runBothDefinitions(TOTALS, ranged);
-        runFeed(15_000);
+    static Stream<String> listQueriesWithBoundedHistory() {
+        return Stream.of(
+                TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '2' SECOND"),
+                TOTALS.replace("BY name", "BY name, DATE_TRUNC('minute', event_time - INTERVAL '15' SECOND)"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listQueriesWithBoundedHistory")
+    void rebuildsABoundedHistoryFromTheRetainedRecords(String newSql) {
+        runBothDefinitions(TOTALS, newSql);
+        new CatalogMaintenance(simulator, cluster, _ -> {}).recordMarks();
+        runFeed(70_000);
         expireEvents(10);
 
-        execute("CREATE OR REPLACE QUERY actual AS " + ranged);
+        execute("CREATE OR REPLACE QUERY actual AS " + newSql);
 
         assertOutputContinues();
         assertContinuesAsExpected();

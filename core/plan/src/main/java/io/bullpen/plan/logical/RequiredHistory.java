@@ -1,0 +1,104 @@
+package io.bullpen.plan.logical;
+
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.table.StreamTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** Bounds how far back in event time the rows lie on which a result depends. */
+public final class RequiredHistory {
+    public static final long UNBOUNDED = Long.MAX_VALUE;
+
+    /** The longest interval whose times DATE_TRUNC maps to one value. */
+    private static final Map<String, Duration> DURATIONS_BY_UNIT = Map.of(
+            "YEAR", Duration.ofDays(366),
+            "QUARTER", Duration.ofDays(92),
+            "MONTH", Duration.ofDays(31),
+            "DAY", Duration.ofDays(1),
+            "HOUR", Duration.ofHours(1),
+            "MINUTE", Duration.ofMinutes(1),
+            "SECOND", Duration.ofSeconds(1),
+            "MILLISECOND", Duration.ofMillis(1));
+
+    private RequiredHistory() {}
+
+    /** Returns the bound in nanoseconds, or {@link #UNBOUNDED}. */
+    public static long computeNanos(LogicalPlan plan) {
+        return LongStream.concat(
+                        plan.getTimeRequirements().windows().stream().mapToLong(Window::sizeNanos),
+                        plan.listNodes().stream().mapToLong(RequiredHistory::boundFrames))
+                .reduce(0, RequiredHistory::addBounds);
+    }
+
+    /** A key may be rare, so only a key such as {@code FLOOR(event_time TO DAY)} bounds a ROWS frame. */
+    private static long boundFrames(LogicalNode node) {
+        return switch (node) {
+            case LogicalNode.Over over -> {
+                long frameNanos = over.calls().stream()
+                        .map(OverCall::frame)
+                        .mapToLong(frame -> frame.unit() == Frame.Unit.RANGE ? frame.preceding() : UNBOUNDED)
+                        .reduce(0, Math::max);
+                yield over.keys().stream()
+                        .mapToLong(key -> boundSpan(key, over.input()))
+                        .reduce(frameNanos, Math::min);
+            }
+            case LogicalNode.Scan _,
+                    LogicalNode.Filter _,
+                    LogicalNode.Project _,
+                    LogicalNode.LookupJoin _,
+                    LogicalNode.WindowAggregate _,
+                    LogicalNode.WindowTopN _ -> 0;
+        };
+    }
+
+    /** Bounds the difference between the event times of rows of {@code input} with equal values of {@code key}. */
+    private static long boundSpan(Expression key, LogicalNode input) {
+        if (key instanceof ColumnReference column) {
+            return boundColumnSpan(column.name(), input);
+        }
+        if (!(key instanceof Call(ScalarFunction function, List<Expression> arguments, var _))) {
+            return UNBOUNDED;
+        }
+        if (function == ScalarFunction.DATE_TRUNC && arguments.getFirst() instanceof Literal unit) {
+            Duration duration = DURATIONS_BY_UNIT.get(String.valueOf(unit.text()));
+            return duration == null ? UNBOUNDED : addBounds(duration.toNanos(), boundSpan(arguments.getLast(), input));
+        }
+        boolean shifted = (function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
+                && arguments.getLast() instanceof Literal interval
+                && interval.text() != null;
+        return shifted ? boundSpan(arguments.getFirst(), input) : UNBOUNDED;
+    }
+
+    private static long boundColumnSpan(String name, LogicalNode node) {
+        return switch (node) {
+            case LogicalNode.Scan(StreamTable table) ->
+                table.columns().get(table.timeColumnIndex()).name().equals(name) ? 0 : UNBOUNDED;
+            case LogicalNode.Project project ->
+                project.columns().stream()
+                        .filter(column -> column.name().equals(name))
+                        .mapToLong(column -> boundSpan(column.expression(), project.input()))
+                        .findFirst()
+                        .orElse(UNBOUNDED);
+            case LogicalNode.WindowAggregate aggregate ->
+                aggregate.windowStart().name().equals(name)
+                                || aggregate.windowEnd().name().equals(name)
+                        ? aggregate.window().sizeNanos()
+                        : UNBOUNDED;
+            case LogicalNode.Filter _, LogicalNode.LookupJoin _, LogicalNode.Over _, LogicalNode.WindowTopN _ ->
+                boundColumnSpan(name, node.getInputs().getFirst());
+        };
+    }
+
+    private static long addBounds(long left, long right) {
+        return left + Math.min(right, UNBOUNDED - left);
+    }
+}
