@@ -15,5 +15,9 @@
       <groupId>io.bullpen</groupId>
       <artifactId>bullpen-environment</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

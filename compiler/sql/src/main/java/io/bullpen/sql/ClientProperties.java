@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 /** Validates Kafka client properties, such as the {@code 'properties.*'} options of a stream on another cluster. */
 public final class ClientProperties {
     private static final String SERVERS_OPTION = StreamTable.PROPERTY_PREFIX + "bootstrap.servers";
-    private static final Pattern SECRET_NAME = Pattern.compile(".*(password|passphrase|secret|jaas|keystore\\.key).*");
+    private static final Pattern SECRET_NAME =
+            Pattern.compile(".*(password|passphrase|secret|jaas|user\\.info|bearer\\.auth|keystore\\.key).*");
     private static final Pattern REFERENCE = Pattern.compile("\\$\\{(env:\\w+|file:[^:}]+:[^:}]+)}");
 
     private static final Pattern CONNECTION_PROPERTY = Pattern.compile(

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code WITH ('name' = 'value', ...)} clause of a table or a query. */
@@ -95,7 +96,12 @@ final class OptionList {
 
     @Nullable
     DataFormat findFormat() {
-        return findConstant("format", DataFormat.class, "'json' or 'avro'");
+        return findConstant(
+                "format",
+                DataFormat.class,
+                Arrays.stream(DataFormat.values())
+                        .map(DataFormat::getSqlName)
+                        .collect(Collectors.joining("', '", "one of '", "'")));
     }
 
     SortedMap<String, String> toMap() {

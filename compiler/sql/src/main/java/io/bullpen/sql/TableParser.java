@@ -7,7 +7,6 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
-import io.bullpen.plan.table.FormatOptions;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -42,7 +41,7 @@ final class TableParser {
                             "max-future-skew",
                             "timestamp-unit",
                             StreamTable.PROPERTY_PREFIX + "*"),
-                    FormatOptions.ALL.stream())
+                    SchemaOptions.NAMES.stream())
             .toList();
     private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
     private static final Set<SqlType> PARTITIONING_TYPES = Set.of(SqlType.VARCHAR, SqlType.INT, SqlType.BIGINT);
@@ -209,15 +208,7 @@ final class TableParser {
                     "stream \"%1$s\" needs a topic and a format; add WITH ('topic' = '%1$s', 'format' = 'json')"
                             .formatted(name.value()));
         }
-        for (String option : FormatOptions.ALL) {
-            Token token = options.findToken(option);
-            if (token != null && !FormatOptions.listNames(format).contains(option)) {
-                throw token.createError(
-                        SqlState.INVALID_PARAMETER_VALUE,
-                        "format '%s' has no option '%s'; remove it, or change 'format'"
-                                .formatted(options.toMap().get("format"), option));
-            }
-        }
+        SchemaOptions.validateOptions(options, format);
         return new StreamTable(
                 name.value(),
                 List.copyOf(columns),

@@ -153,7 +153,7 @@ class StatementParserTest {
             CREATE TABLE x (a DECIMAL(^39, 2)) | 22023 | from 1 to 38
             CREATE TABLE x (a INT, WATERMARK FOR ^a AS a) | 42804 | TIMESTAMP
             CREATE TABLE x (t TIMESTAMP, WATERMARK FOR t AS t - INTERVAL ^'1' MONTH) | 22007 | WEEK
-            STREAM 'format' = ^'csv') | 22023 | 'json' or 'avro'
+            STREAM 'format' = ^'csv') | 22023 | 'json', 'avro'
             STREAM ^'formats' = 'json') | 22023 | 'format'
             STREAM 'format' = 'json', 'partitioned-by' = ^'t') | 22023 | VARCHAR, INT or BIGINT
             STREAM 'format' = 'json', 'idle-timeout' = ^'0 s') | 22023 | positive

@@ -2,9 +2,14 @@ package io.bullpen.formats;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import java.math.BigDecimal;
 
 /** Converts decimal digits eight at a time. A write may change up to 7 bytes after the index that it returns. */
-final class Digits {
+public final class Digits {
+    /** A sign, a leading zero, a decimal point and all digits. */
+    public static final int MAX_DECIMAL_LENGTH = SqlType.MAX_DECIMAL_PRECISION + 3;
 
     private static final long GROUP = 100_000_000;
 
@@ -52,5 +57,30 @@ final class Digits {
         long pairs = hundreds | ((quads - hundreds * 100) << 16);
         long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
         return tens | ((pairs - tens * 10) << 8) | (Utf8.LOW_BITS * '0');
+    }
+
+    /** Writes the decimal with the unscaled {@code value}, which is not {@code Long.MIN_VALUE}. */
+    public static int putDecimal(byte[] target, int index, long value, int scale) {
+        target[index] = '-';
+        int start = index + (int) (value >>> 63);
+        long magnitude = Math.abs(value);
+
+        if (scale == 0) {
+            return putNumber(target, start, magnitude);
+        }
+        long integer = 0;
+        if (scale <= Decimals.MAX_WORD_DIGITS) {
+            integer = magnitude / Decimals.getPowerOfTen(scale);
+            magnitude -= integer * Decimals.getPowerOfTen(scale);
+        }
+        int point = putNumber(target, start, integer);
+        target[point] = '.';
+        return putPadded(target, point + 1, magnitude, scale);
+    }
+
+    /** Writes any decimal or integer, without an exponent. */
+    public static int putWideDecimal(byte[] target, int index, Vector column, int row, int scale) {
+        BigDecimal value = Decimals.toBigDecimal(column.getHighWord(row), column.getWords()[row], scale);
+        return new ByteConstant(value.toPlainString()).copyTo(target, index);
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the values of any format to the type of one column, and stores them in the rows of the current
- * {@link RowDecoder#decodeRows}. A {@code store} method requires a column that its {@link ValueKind} can fill.
+ * {@link RowDecoder#decodeRows}. A {@code store} method requires a column that its {@link ScalarKind} can fill.
  */
 public final class FieldReader {
     private static final int MAX_DECIMAL_BYTES = 32;

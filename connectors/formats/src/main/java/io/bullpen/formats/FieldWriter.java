@@ -98,6 +98,13 @@ public abstract class FieldWriter {
         return nullField.getLength() + getMaxValueBytes() + getMaxExpansion() * maxLength;
     }
 
+    /** Copies the bytes of a string, and returns the index after them. */
+    protected static int copyEntry(byte[] target, int index, StringDictionary dictionary, int code) {
+        int length = dictionary.getLength(code);
+        System.arraycopy(dictionary.getBytes(), dictionary.getOffset(code), target, index, length);
+        return index + length;
+    }
+
     /** Packs the encoding in the low {@code length} bytes of {@code bytes}, if there is room for it. */
     protected static long packBytes(long bytes, int length) {
         return (bytes & (-1L >>> Byte.SIZE)) | ((long) length << LENGTH_SHIFT) | ((Long.BYTES - 1 - length) >> 31);

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * start after one byte for their length, and are moved if it needs more. {@code start} is the index of the record.
  */
 final class RecordFraming {
-    /** The body length, the lengths of key and value, a terminator, and the bytes that a writer may change. */
-    static final int MAX_BYTES = Integer.BYTES + 2 * ByteWriter.MAX_VARINT_BYTES + 1 + Long.BYTES;
+    /** The body length, the lengths of key and value, a header, a terminator, and the bytes that a writer may change. */
+    static final int MAX_BYTES = Integer.BYTES + 2 * ByteWriter.MAX_VARINT_BYTES + 1 + 2 * Long.BYTES;
 
     private static final int MAX_ONE_BYTE_VARINT = 63;
 
@@ -32,6 +32,13 @@ final class RecordFraming {
     /** Returns the index of the value's first field. */
     static int putNullKey(byte[] bytes, int start) {
         return ByteWriter.putVarint(bytes, getBodyStart(start), -1) + 1;
+    }
+
+    /** Writes the 4 to 8 low bytes of {@code header}, and changes no others. */
+    static void putHeader(byte[] bytes, int valueStart, long header, int length) {
+        ByteWriter.putInt(bytes, valueStart, (int) header);
+        ByteWriter.putInt(
+                bytes, valueStart + length - Integer.BYTES, (int) (header >>> (Byte.SIZE * (length - Integer.BYTES))));
     }
 
     /** Returns the index after the record. */

@@ -17,6 +17,7 @@ interface RecordLoop {
      *
      * @param prefixes null for a loop over whole records
      * @param prefixRows the prefix of each row, for a loop over suffixes
+     * @param header the bytes that start each value, in little-endian order
      */
     void appendRecords(
             FieldWriter[] writers,
@@ -27,5 +28,6 @@ interface RecordLoop {
             ByteWriter[] targets,
             int maxBytes,
             @Nullable RecordPrefixes prefixes,
-            int @Nullable [] prefixRows);
+            int @Nullable [] prefixRows,
+            long header);
 }

@@ -5,6 +5,7 @@ import static java.lang.classfile.TypeKind.REFERENCE;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_byte;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import io.bullpen.data.ByteWriter;
@@ -56,6 +57,7 @@ final class RecordLoopGenerator {
     private static final int MAX_BYTES_SLOT = 7;
     private static final int PREFIXES_SLOT = 8;
     private static final int PREFIX_ROWS_SLOT = 9;
+    private static final int HEADER_SLOT = 10;
 
     private final CodeBuilder code;
     private final Shape shape;
@@ -79,6 +81,7 @@ final class RecordLoopGenerator {
             Part part,
             List<Field> fields,
             int keyCount,
+            int headerLength,
             @Nullable Character terminator) {}
 
     private record Field(ClassDesc writerClass, TypeKind kind, boolean hasPrefix) {}
@@ -97,12 +100,13 @@ final class RecordLoopGenerator {
                 .toArray();
     }
 
-    static RecordLoop getLoop(Part part, FieldWriter[] writers, int keyCount, @Nullable Character terminator) {
+    static RecordLoop getLoop(Part part, FieldWriter[] writers, int keyCount, RecordFormat format) {
         List<Field> fields = Arrays.stream(writers)
                 .map(writer ->
                         new Field(ClassDesc.of(writer.getClass().getName()), writer.type.kind(), writer.hasPrefix))
                 .toList();
-        return LOOPS.getInstance(new Shape(part, fields, keyCount, terminator));
+        return LOOPS.getInstance(
+                new Shape(part, fields, keyCount, format.createHeader(0).length, format.getTerminator()));
     }
 
     private void emitLoop() {
@@ -147,8 +151,20 @@ final class RecordLoopGenerator {
         } else {
             emitKey();
         }
+        if (shape.headerLength() > 0) {
+            emitHeader();
+        }
         IntStream.range(shape.keyCount(), writerSlots.length).forEach(this::emitField);
         emitFinish();
+    }
+
+    /** A prefix has room for a header, which each query that shares it replaces with its own. */
+    private void emitHeader() {
+        code.aload(bytesSlot).iload(valueStartSlot).lload(HEADER_SLOT).loadConstant(shape.headerLength());
+        emitFraming("putHeader", CD_void, BYTES, CD_int, CD_long, CD_int);
+        if (shape.part() != Part.SUFFIX) {
+            code.iinc(indexSlot, shape.headerLength());
+        }
     }
 
     private void emitKey() {

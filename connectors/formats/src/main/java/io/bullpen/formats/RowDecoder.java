@@ -6,6 +6,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Arrays;
 import java.util.List;
@@ -42,8 +43,13 @@ public final class RowDecoder {
         Arrays.fill(rowCounts, 1);
     }
 
-    /** Returns a decoder of the columns of {@code table} that lie in the record's value. */
+    /** Is {@link #create(StreamTable, SchemaHistory)} for a table whose options hold all that its format needs. */
     public static RowDecoder create(StreamTable table) {
+        return create(table, SchemaHistory.EMPTY);
+    }
+
+    /** Returns a decoder of the columns of {@code table} that lie in the record's value. */
+    public static RowDecoder create(StreamTable table, SchemaHistory history) {
         List<FieldReader> readers = createReaders(table.columns(), table.timestampUnitNanos());
         SelectionBuilder builder = new SelectionBuilder();
         for (int i = 0; i < readers.size(); i++) {
@@ -53,7 +59,7 @@ public final class RowDecoder {
             }
         }
         Selection selection = builder.buildSelection();
-        RecordParser parser = RecordFormat.of(table.format()).createParser(table, selection);
+        RecordParser parser = RecordFormat.of(table.format()).createParser(table, history, selection);
         return new RowDecoder(parser, readers, builder.listArrays(), selection.listReaders());
     }
 

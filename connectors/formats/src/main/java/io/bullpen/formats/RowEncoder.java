@@ -1,5 +1,6 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
@@ -23,6 +24,7 @@ public final class RowEncoder {
 
     private final int keyCount;
     private final RecordFormat format;
+    private final long header;
     private final FieldRange allFields;
     private final Vector[] fields;
 
@@ -46,8 +48,9 @@ public final class RowEncoder {
                 ByteWriter[] targets);
     }
 
-    private RowEncoder(RecordFormat format, List<Column> columns, List<SqlType> keyTypes) {
+    private RowEncoder(RecordFormat format, int schemaId, List<Column> columns, List<SqlType> keyTypes) {
         this.format = format;
+        header = ByteReader.getLong(Arrays.copyOf(format.createHeader(schemaId), Long.BYTES), 0);
         keyCount = keyTypes.size();
         Stream<FieldWriter> keyWriters =
                 IntStream.range(0, keyCount).mapToObj(i -> TextFieldWriter.ofKeyPart(keyTypes.get(i), i));
@@ -59,7 +62,12 @@ public final class RowEncoder {
     }
 
     public static RowEncoder create(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {
-        return new RowEncoder(RecordFormat.of(format), columns, keyTypes);
+        return create(format, 0, columns, keyTypes);
+    }
+
+    /** {@code schemaId} identifies the schema of {@code columns}, if {@code format} uses a registry. */
+    public static RowEncoder create(DataFormat format, int schemaId, List<Column> columns, List<SqlType> keyTypes) {
+        return new RowEncoder(RecordFormat.of(format), schemaId, columns, keyTypes);
     }
 
     /** Appends the first {@code count} of {@code rows} to {@code target}. */
@@ -104,8 +112,8 @@ public final class RowEncoder {
         return new FieldRange(
                 part,
                 selected,
-                RecordLoopGenerator.getLoop(
-                        part, selected, part == Part.SUFFIX ? 0 : keyCount, format.getTerminator()));
+                RecordLoopGenerator.getLoop(part, selected, part == Part.SUFFIX ? 0 : keyCount, format),
+                header);
     }
 
     /** Consecutive fields of a record, with their loop. */
@@ -113,8 +121,10 @@ public final class RowEncoder {
         private final FieldWriter[] writers;
         private final RecordLoop loop;
         private final Part part;
+        private final long header;
 
-        FieldRange(Part part, FieldWriter[] writers, RecordLoop loop) {
+        FieldRange(Part part, FieldWriter[] writers, RecordLoop loop, long header) {
+            this.header = header;
             this.part = part;
             this.writers = writers;
             this.loop = loop;
@@ -140,7 +150,16 @@ public final class RowEncoder {
                 while (runStart < end) {
                     int runEnd = part == Part.RECORD ? end : reserveRun(runStart, end, partitions, targets, maxBytes);
                     loop.appendRecords(
-                            writers, rows, runStart, runEnd, partitions, targets, maxBytes, prefixes, prefixRows);
+                            writers,
+                            rows,
+                            runStart,
+                            runEnd,
+                            partitions,
+                            targets,
+                            maxBytes,
+                            prefixes,
+                            prefixRows,
+                            header);
                     runStart = runEnd;
                 }
                 batchMaxBytes = Math.max(batchMaxBytes, maxBytes);

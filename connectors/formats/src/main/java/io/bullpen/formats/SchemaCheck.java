@@ -13,12 +13,12 @@ public final class SchemaCheck {
     private boolean usesTimestampUnit;
 
     /** Returns true if a value of {@code kind} can fill {@code selection}, which will then read one. */
-    public boolean acceptsScalar(ValueKind kind, Selection selection) {
+    public boolean acceptsScalar(ScalarKind kind, Selection selection) {
         if (!(selection instanceof Selection.Value(FieldReader reader))) {
             return false;
         }
         TypeKind column = reader.getColumn().type().kind();
-        usesTimestampUnit |= column == TypeKind.TIMESTAMP && kind != ValueKind.TIMESTAMP;
+        usesTimestampUnit |= column == TypeKind.TIMESTAMP && kind != ScalarKind.TIMESTAMP;
         return kind.canFill(column);
     }
 

@@ -4,16 +4,12 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
-import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
-import java.math.BigDecimal;
 import java.util.stream.IntStream;
 
 /** Writes a column as a member of a JSON object, or as a part of a record key. */
 public final class TextFieldWriter extends FieldWriter {
-    /** A sign, a leading zero, a decimal point and all digits. Every other type is shorter. */
-    private static final int MAX_VALUE_BYTES = SqlType.MAX_DECIMAL_PRECISION + 3;
 
     private static final ByteConstant TRUE = new ByteConstant("true");
     private static final ByteConstant FALSE = new ByteConstant("false");
@@ -55,7 +51,7 @@ public final class TextFieldWriter extends FieldWriter {
 
     @Override
     protected int getMaxValueBytes() {
-        return MAX_VALUE_BYTES;
+        return Digits.MAX_DECIMAL_LENGTH;
     }
 
     @Override
@@ -80,7 +76,9 @@ public final class TextFieldWriter extends FieldWriter {
 
     @Override
     public int putDecimal(byte[] target, int index, int row) {
-        return words[row] == Long.MIN_VALUE ? putWideDecimal(target, index, row) : putNumber(target, index, words[row]);
+        return words[row] == Long.MIN_VALUE
+                ? putWideDecimal(target, index, row)
+                : Digits.putDecimal(target, index, words[row], type.scale());
     }
 
     @Override
@@ -91,8 +89,7 @@ public final class TextFieldWriter extends FieldWriter {
 
     @Override
     protected int putWideDecimal(byte[] target, int index, int row) {
-        BigDecimal value = Decimals.toBigDecimal(column.getHighWord(row), words[row], type.scale());
-        return drainText(target, index, text.append(value.toPlainString()));
+        return Digits.putWideDecimal(target, index, column, row, type.scale());
     }
 
     @Override
@@ -120,24 +117,6 @@ public final class TextFieldWriter extends FieldWriter {
     private int putQuote(byte[] target, int index) {
         target[index] = '"';
         return json ? index + 1 : index;
-    }
-
-    private int putNumber(byte[] target, int index, long value) {
-        target[index] = '-';
-        int start = index + (int) (value >>> 63);
-        long magnitude = Math.abs(value);
-        int scale = type.scale();
-        if (scale == 0) {
-            return Digits.putNumber(target, start, magnitude);
-        }
-        long integer = 0;
-        if (scale <= Decimals.MAX_WORD_DIGITS) {
-            integer = magnitude / Decimals.getPowerOfTen(scale);
-            magnitude -= integer * Decimals.getPowerOfTen(scale);
-        }
-        int point = Digits.putNumber(target, start, integer);
-        target[point] = '.';
-        return Digits.putPadded(target, point + 1, magnitude, scale);
     }
 
     private static int drainText(byte[] target, int index, StringBuilder ascii) {

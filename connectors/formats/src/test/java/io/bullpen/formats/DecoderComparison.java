@@ -7,8 +7,10 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.RecordValues;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.SourceDecoder;
+import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
@@ -36,9 +38,13 @@ final class DecoderComparison {
     private final SourceDecoder reference;
 
     DecoderComparison(StreamTable table) {
+        this(table, RecordFormat.of(table.format()).loadSchemas(table));
+    }
+
+    DecoderComparison(StreamTable table, SchemaHistory history) {
         this.table = table;
-        decoder = RowDecoder.create(table);
-        reference = new SourceDecoder(table);
+        decoder = RowDecoder.create(table, history);
+        reference = new SourceDecoder(table, history);
         vectors = RandomRows.createVectors(table.columns(), 1 + RecordValues.CAPACITY);
     }
 
@@ -149,7 +155,9 @@ final class DecoderComparison {
 
     private List<List<Object>> decodeWithReference(byte[] record) {
         try {
-            return reference.decodeRows(record).stream().map(Arrays::asList).toList();
+            return reference.decodeRows(0, new CommittedRecord(0, 0, null, record, null)).stream()
+                    .map(Arrays::asList)
+                    .toList();
         } catch (IOException _) {
             return List.of();
         }

@@ -84,7 +84,13 @@ class RowEncoderTest {
             RecordPrefixes prefixes = new RecordPrefixes();
             Vector[] leading = Stream.concat(Arrays.stream(keys), Arrays.stream(vectors, 0, leadingCount))
                     .toArray(Vector[]::new);
-            encoder.createPrefixEncoder(leadingCount).encodePrefixes(leading, ROW_COUNT, prefixes);
+            RowEncoder.create(
+                            format,
+                            -1,
+                            rows.columns,
+                            Arrays.stream(keys).map(Vector::getType).toList())
+                    .createPrefixEncoder(leadingCount)
+                    .encodePrefixes(leading, ROW_COUNT, prefixes);
             Vector[] suffix = RandomRows.createVectors(rows.columns.subList(leadingCount, vectors.length), ROW_COUNT);
             for (int i = 0; i < suffix.length; i++) {
                 suffix[i].gather(vectors[leadingCount + i], selected, ROW_COUNT);
@@ -96,6 +102,25 @@ class RowEncoderTest {
             encoder.createSuffixEncoder(leadingCount)
                     .completePrefixes(prefixes, selected, suffix, ROW_COUNT, selectedPartitions, actual);
             assertSameBytes(actual, expected, seed);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void readsResultsBack(DataFormat format) {
+        for (int seed = 0; seed < 200; seed++) {
+            RandomRows rows = new RandomRows(seed);
+            Object[] row = rows.drawRow();
+            byte[] record = RowFormats.encodeRow(row, rows.columns, format);
+            Vector[] vectors = RandomRows.createVectors(rows.columns, 1);
+            assertThat(RowDecoder.createForResults(format, rows.columns)
+                            .decodeRow(record, 0, record.length, vectors, 0))
+                    .isNull();
+            assertThat(Arrays.stream(vectors).map(vector -> vector.getObject(0)).toArray())
+                    .as("seed %d", seed)
+                    .isEqualTo(row);
+            assertThat(RowFormats.describeRow(record, rows.columns, format))
+                    .startsWith(RowFormats.formatJson(row, rows.columns));
         }
     }
 

@@ -8,6 +8,7 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.RoutingLogService;
 import io.bullpen.environment.log.TopicDescription;
@@ -82,6 +83,7 @@ public final class KafkaLogService implements LogService {
     private final AdminClientConfig configuration;
     private final RetryPolicy retryPolicy;
     private final CompressionType compression;
+    private final HttpRegistryTransport registryTransport = new HttpRegistryTransport(SECRET_PROVIDERS);
     private final PagePool pagePool = new PagePool();
     private final Set<BrokerSession> sessions = ConcurrentHashMap.newKeySet();
     private final Queue<BrokerSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
@@ -235,6 +237,11 @@ public final class KafkaLogService implements LogService {
             new CommitWaiter(session).awaitCommits(transactionalIds);
             return transactionalIds;
         }));
+    }
+
+    @Override
+    public RegistryTransport getRegistryTransport() {
+        return registryTransport;
     }
 
     @Override

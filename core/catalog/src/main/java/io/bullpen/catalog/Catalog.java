@@ -2,6 +2,7 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.SchemaHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -88,6 +89,8 @@ public record Catalog(
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
                 case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
+                case CatalogChange.AddSchemaHistory(String table, SchemaHistory added) ->
+                    newStreams.computeIfPresent(table, (_, entry) -> entry.withSchemaHistory(added));
                 case CatalogChange.SetTiming(String table, StreamTiming timing) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
                 case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->

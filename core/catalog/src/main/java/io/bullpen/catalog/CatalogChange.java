@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
+import io.bullpen.plan.table.SchemaHistory;
 import java.util.List;
 
 /** One part of a catalog transaction. An entry, as a change, adds itself or replaces the entry with its identity. */
@@ -18,6 +19,7 @@ public sealed interface CatalogChange
                 CatalogChange.AddArrivalBounds,
                 CatalogChange.SetTiming,
                 CatalogChange.AddMark,
+                CatalogChange.AddSchemaHistory,
                 CatalogChange.ChangeDataflow,
                 CatalogChange.CompleteMerge,
                 CatalogChange.ChangeReference,
@@ -47,6 +49,11 @@ public sealed interface CatalogChange
             @Stored("mark") ReplayMark mark,
             @Stored("startOffsets") List<Long> startOffsets)
             implements CatalogChange {}
+
+    /** Adds to {@link StreamEntry#schemaHistory}. */
+    @Stored("AddSchemaHistory")
+    record AddSchemaHistory(
+            @Stored("table") String table, @Stored("added") SchemaHistory added) implements CatalogChange {}
 
     /** Changes a part of the dataflow {@code id}. */
     @Stored("ChangeDataflow")

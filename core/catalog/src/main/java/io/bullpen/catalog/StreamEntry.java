@@ -3,6 +3,7 @@ package io.bullpen.catalog;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.util.HashMap;
@@ -29,7 +30,8 @@ public record StreamEntry(
         @Stored("advances") List<SourcePoint> advances,
         @Stored("committedSideOutputs") Map<Integer, List<OffsetRange>> committedSideOutputs,
         @Stored("marks") List<ReplayMark> marks,
-        @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> arrivalBounds)
+        @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> arrivalBounds,
+        @Stored(value = "schemaHistory", defaultJson = "{}") SchemaHistory schemaHistory)
         implements CatalogChange {
 
     /** Creates an entry with the default timing and without marks. */
@@ -47,7 +49,8 @@ public record StreamEntry(
                 advances,
                 committedSideOutputs,
                 List.of(),
-                List.of());
+                List.of(),
+                SchemaHistory.EMPTY);
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -65,9 +68,30 @@ public record StreamEntry(
                 .reduce(point.watermarkNanos(), Math::max);
     }
 
+    public StreamEntry withSchemaHistory(SchemaHistory added) {
+        return new StreamEntry(
+                table,
+                timing,
+                topicId,
+                partitionCount,
+                advances,
+                committedSideOutputs,
+                marks,
+                arrivalBounds,
+                schemaHistory.plus(added));
+    }
+
     public StreamEntry withTable(StreamTable newTable) {
         return new StreamEntry(
-                newTable, timing, topicId, partitionCount, advances, committedSideOutputs, marks, arrivalBounds);
+                newTable,
+                timing,
+                topicId,
+                partitionCount,
+                advances,
+                committedSideOutputs,
+                marks,
+                arrivalBounds,
+                schemaHistory);
     }
 
     public ArrivalBounds getArrivalBounds(int partition) {
@@ -89,17 +113,34 @@ public record StreamEntry(
 
     StreamEntry withArrivalBounds(List<ArrivalBound> added) {
         List<ArrivalBound> all = ArrivalBounds.mergeBounds(arrivalBounds, added);
-        return new StreamEntry(table, timing, topicId, partitionCount, advances, committedSideOutputs, marks, all);
+        return new StreamEntry(
+                table, timing, topicId, partitionCount, advances, committedSideOutputs, marks, all, schemaHistory);
     }
 
     public StreamEntry withTiming(StreamTiming newTiming) {
         return new StreamEntry(
-                table, newTiming, topicId, partitionCount, advances, committedSideOutputs, marks, arrivalBounds);
+                table,
+                newTiming,
+                topicId,
+                partitionCount,
+                advances,
+                committedSideOutputs,
+                marks,
+                arrivalBounds,
+                schemaHistory);
     }
 
     StreamEntry withPartitionCount(int newPartitionCount) {
         return new StreamEntry(
-                table, timing, topicId, newPartitionCount, advances, committedSideOutputs, marks, arrivalBounds);
+                table,
+                timing,
+                topicId,
+                newPartitionCount,
+                advances,
+                committedSideOutputs,
+                marks,
+                arrivalBounds,
+                schemaHistory);
     }
 
     /** Returns this entry with the side outputs that the stopped dataflow {@code removed} has committed. */
@@ -125,14 +166,16 @@ public record StreamEntry(
                 (earlier, added) -> Stream.concat(earlier.stream(), added.stream())
                         .distinct()
                         .toList()));
-        return new StreamEntry(table, timing, topicId, partitionCount, advances, merged, marks, arrivalBounds);
+        return new StreamEntry(
+                table, timing, topicId, partitionCount, advances, merged, marks, arrivalBounds, schemaHistory);
     }
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points) {
         List<SourcePoint> all =
                 StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
-        return new StreamEntry(table, timing, topicId, partitionCount, all, committedSideOutputs, marks, arrivalBounds);
+        return new StreamEntry(
+                table, timing, topicId, partitionCount, all, committedSideOutputs, marks, arrivalBounds, schemaHistory);
     }
 
     /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
@@ -151,6 +194,14 @@ public record StreamEntry(
                 .filter(bound -> bound.offsets().end() > startOffsets.get(bound.partition()))
                 .toList();
         return new StreamEntry(
-                table, timing, topicId, partitionCount, newAdvances, committedSideOutputs, newMarks, retainedBounds);
+                table,
+                timing,
+                topicId,
+                partitionCount,
+                newAdvances,
+                committedSideOutputs,
+                newMarks,
+                retainedBounds,
+                schemaHistory.pruneBelow(startOffsets));
     }
 }

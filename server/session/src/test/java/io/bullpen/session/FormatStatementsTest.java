@@ -9,7 +9,7 @@ class FormatStatementsTest extends SessionFixture {
     @Test
     void reportsColumnsThatSampledRecordsLackOrExceed() throws Exception {
         appendValue("trades", 0, "{\"symbol\":\"A\",\"price\":12.25,\"fee\":0.50,\"ts\":\"2027-01-08\"}");
-        execute(CREATE_TRADES.replace("(symbol", "(price DECIMAL, fee DECIMAL(4, 1), quantity INT, symbol"));
+        execute(CREATE_TRADES.replace("(symbol", "(price DECIMAL(10, 0), fee DECIMAL(4, 1), quantity INT, symbol"));
         assertThat(notices)
                 .filteredOn(notice -> notice.startsWith("column"))
                 .satisfiesExactly(

@@ -42,8 +42,14 @@ public final class SimulatedLog {
 
     private record Topic(String id, List<SimulatedPartition> partitions, boolean compacted) {}
 
+    private final SimulatedRegistry registry = new SimulatedRegistry();
+
     public SimulatedLog(Simulator simulator) {
         this.simulator = simulator;
+    }
+
+    public SimulatedRegistry getRegistry() {
+        return registry;
     }
 
     /** Returns a client whose requests and callbacks stop when {@code process} does. */

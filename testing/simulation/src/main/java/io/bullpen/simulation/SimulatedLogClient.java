@@ -10,6 +10,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.TopicDescription;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +79,11 @@ final class SimulatedLogClient implements LogService {
     @Override
     public CompletableFuture<Void> awaitCommits(List<String> transactionalIds) {
         return CompletableFuture.allOf();
+    }
+
+    @Override
+    public RegistryTransport getRegistryTransport() {
+        return log.getRegistry();
     }
 
     @Override

@@ -66,10 +66,7 @@ public final class AvroFieldWriter extends FieldWriter {
 
     @Override
     protected int putEntry(byte[] target, int index, StringDictionary dictionary, int code) {
-        int length = dictionary.getLength(code);
-        int start = ByteWriter.putVarint(target, index, length);
-        System.arraycopy(dictionary.getBytes(), dictionary.getOffset(code), target, start, length);
-        return start + length;
+        return copyEntry(target, ByteWriter.putVarint(target, index, dictionary.getLength(code)), dictionary, code);
     }
 
     @Override

@@ -1,9 +1,13 @@
 package io.bullpen.formats.avro;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldReader;
+import io.bullpen.formats.FieldType;
 import io.bullpen.formats.FieldWriter;
 import io.bullpen.formats.RecordFormat;
 import io.bullpen.formats.RecordParser;
@@ -11,6 +15,7 @@ import io.bullpen.formats.SchemaCheck;
 import io.bullpen.formats.Selection;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.FormatOptions;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +30,16 @@ public final class AvroFormat implements RecordFormat {
     }
 
     @Override
-    public RecordParser createParser(StreamTable table, Selection selection) {
+    public RecordParser createParser(StreamTable table, SchemaHistory history, Selection selection) {
         String declared = table.options().get(FormatOptions.AVRO_SCHEMA);
         if (declared == null) {
+            if (!(selection instanceof Selection.Members(var members))
+                    || !members.stream().allMatch(member -> member.selection() instanceof Selection.Value)) {
+                throw new QueryException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "table \"%s\" has nested columns; give the producer's schema in 'avro-schema'"
+                                .formatted(table.name()));
+            }
             return createPositionalParser(
                     selection.listReaders(),
                     type -> table.timestampUnitNanos() == null
@@ -35,7 +47,8 @@ public final class AvroFormat implements RecordFormat {
                             : EpochUnit.ofDeclared(type, table.timestampUnitNanos()));
         }
         SchemaCheck check = new SchemaCheck();
-        RecordParser parser = new AvroResolver(check).createParser(AvroSchemas.parseSchema(declared), selection);
+        RecordParser parser =
+                new AvroResolver(check).createParser(AvroSchemas.parseSchema(List.of(declared)), selection);
         check.requireMatch(table, FormatOptions.AVRO_SCHEMA);
         return parser;
     }
@@ -60,6 +73,14 @@ public final class AvroFormat implements RecordFormat {
         return table.options().containsKey(FormatOptions.AVRO_SCHEMA)
                 ? null
                 : AvroSchemas.formatSchema(table.name(), table.listFieldColumns(), table.timestampUnitNanos());
+    }
+
+    @Override
+    public @Nullable FieldType describeSchema(StreamTable table, SchemaHistory history, ByteSlice sampleValue) {
+        String declared = table.options().get(FormatOptions.AVRO_SCHEMA);
+        return declared == null
+                ? null
+                : AvroFieldTypes.describeSchema(AvroSchemas.parseSchema(List.of(declared)), List.of());
     }
 
     private static RecordParser createPositionalParser(List<FieldReader> readers, Function<SqlType, EpochUnit> units) {

@@ -5,9 +5,9 @@ import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.RecordParser;
+import io.bullpen.formats.ScalarKind;
 import io.bullpen.formats.SchemaCheck;
 import io.bullpen.formats.Selection;
-import io.bullpen.formats.ValueKind;
 import io.bullpen.plan.table.PathStep;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +38,7 @@ final class AvroResolver {
         if (type == Schema.Type.UNION) {
             return resolveUnion(schema.getTypes(), selection, depth);
         }
-        ValueKind kind = AvroSchemas.findValueKind(schema);
+        ScalarKind kind = AvroSchemas.findScalarKind(schema);
         return switch (selection) {
             case Selection.Value(FieldReader reader)
             when kind != null && check.acceptsScalar(kind, selection) -> {

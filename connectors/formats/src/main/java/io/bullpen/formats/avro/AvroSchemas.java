@@ -5,12 +5,11 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.formats.EpochUnit;
-import io.bullpen.formats.ValueKind;
+import io.bullpen.formats.ScalarKind;
+import io.bullpen.formats.SchemaNames;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
@@ -21,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class AvroSchemas {
     private AvroSchemas() {}
 
-    static Schema parseSchema(String text) {
+    /** Parses the last of {@code texts}, which can use the named types of the others. */
+    static Schema parseSchema(List<String> texts) {
         try {
-            return new Schema.Parser(NameValidator.NO_VALIDATION)
-                    .setValidateDefaults(false)
-                    .parse(text);
+            Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+            return texts.stream().map(parser::parse).toList().getLast();
         } catch (RuntimeException e) {
             // The library reports an undefined name with a NullPointerException.
             throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "the Avro schema is invalid: " + e.getMessage());
@@ -38,18 +37,15 @@ final class AvroSchemas {
      * @param timestampUnitNanos null for the unit of each column's precision
      */
     static String formatSchema(String recordName, List<Column> columns, @Nullable Long timestampUnitNanos) {
-        Set<String> names = new HashSet<>();
+        List<String> names = SchemaNames.listFieldNames(columns);
         List<Schema.Field> fields = new ArrayList<>();
         for (Column column : columns) {
-            String name = toAvroName(column.name());
-            while (!names.add(name)) {
-                name += "_" + fields.size();
-            }
+            String name = names.get(fields.size());
             Schema type = createSchema(column.type(), timestampUnitNanos);
             fields.add(new Schema.Field(
                     name, column.nullable() ? Schema.createUnion(Schema.create(Schema.Type.NULL), type) : type));
         }
-        return Schema.createRecord(toAvroName(recordName), null, "bullpen", false, fields)
+        return Schema.createRecord(SchemaNames.toIdentifier(recordName), null, "bullpen", false, fields)
                 .toString();
     }
 
@@ -66,14 +62,14 @@ final class AvroSchemas {
     }
 
     /** Returns null unless {@code schema} is a scalar. */
-    static @Nullable ValueKind findValueKind(Schema schema) {
+    static @Nullable ScalarKind findScalarKind(Schema schema) {
         return switch (schema.getType()) {
-            case BOOLEAN -> ValueKind.BOOLEAN;
-            case INT, LONG -> findUnitNanos(schema) == null ? ValueKind.INTEGER : ValueKind.TIMESTAMP;
-            case FLOAT, DOUBLE -> ValueKind.FLOATING_POINT;
-            case STRING, ENUM -> ValueKind.TEXT;
+            case BOOLEAN -> ScalarKind.BOOLEAN;
+            case INT, LONG -> findUnitNanos(schema) == null ? ScalarKind.INTEGER : ScalarKind.TIMESTAMP;
+            case FLOAT, DOUBLE -> ScalarKind.FLOATING_POINT;
+            case STRING, ENUM -> ScalarKind.TEXT;
             case BYTES, FIXED ->
-                schema.getLogicalType() instanceof LogicalTypes.Decimal ? ValueKind.DECIMAL : ValueKind.TEXT;
+                schema.getLogicalType() instanceof LogicalTypes.Decimal ? ScalarKind.DECIMAL : ScalarKind.TEXT;
             case RECORD, ARRAY, MAP, UNION, NULL -> null;
         };
     }
@@ -81,10 +77,6 @@ final class AvroSchemas {
     /** Returns the unit in which Avro counts a TIMESTAMP of the given type. */
     static long getUnitNanos(SqlType type) {
         return type.precision() <= 3 ? 1_000_000 : type.precision() <= 6 ? 1_000 : 1;
-    }
-
-    private static String toAvroName(String name) {
-        return name.replaceAll("\\W|^(?=\\d|$)", "_");
     }
 
     static Schema createSchema(SqlType type, @Nullable Long timestampUnitNanos) {

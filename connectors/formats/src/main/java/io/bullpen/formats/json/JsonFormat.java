@@ -10,6 +10,7 @@ import io.bullpen.formats.Selection;
 import io.bullpen.formats.TextFieldWriter;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 
@@ -21,7 +22,7 @@ public final class JsonFormat implements RecordFormat {
     }
 
     @Override
-    public RecordParser createParser(StreamTable table, Selection selection) {
+    public RecordParser createParser(StreamTable table, SchemaHistory history, Selection selection) {
         return createParser(selection);
     }
 

@@ -45,6 +45,9 @@ public interface LogService extends AutoCloseable {
 
     LogReader openReader();
 
+    /** Returns the access to the schema registries of the topics. */
+    RegistryTransport getRegistryTransport();
+
     /** Fences earlier writers of {@code transactionalId} and returns the new one. */
     CompletableFuture<LogWriter> openWriter(String transactionalId);
 

@@ -37,6 +37,11 @@ public final class RoutingLogService implements LogService {
         return routeCall(topic, (log, name) -> log.findOffsets(name, timestampsMillis));
     }
 
+    @Override
+    public RegistryTransport getRegistryTransport() {
+        return home.getRegistryTransport();
+    }
+
     /** Returns a reader. A fetch that reads a remote topic must read no other topic. */
     @Override
     public LogReader openReader() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cohort identifies the dataflow in which it started. Only queries of one cohort share state, so the state of
  *     two dataflows can be combined without a conflict.
  * @param namingCohort if it has resumed from saved state, the cohort from which the column names in that state derive
+ * @param schemaId the ID of the schema of its results, if {@code format} uses a registry
  */
 public record StandingQuery(
         @Stored("id") int id,
@@ -29,7 +30,9 @@ public record StandingQuery(
         @Stored("cohort") int cohort,
 
         @Stored(value = "namingCohort", defaultJson = "null") @Nullable
-        Integer namingCohort) {
+        Integer namingCohort,
+
+        @Stored(value = "schemaId", defaultJson = "0") int schemaId) {
     public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
@@ -41,7 +44,17 @@ public record StandingQuery(
 
     public StandingQuery withStrategy(Strategy newStrategy) {
         return new StandingQuery(
-                id, name, plan, startNanos, newStrategy, placement, format, partitionCount, cohort, namingCohort);
+                id,
+                name,
+                plan,
+                startNanos,
+                newStrategy,
+                placement,
+                format,
+                partitionCount,
+                cohort,
+                namingCohort,
+                schemaId);
     }
 
     /** Creates a query of the primary cohort. */
@@ -53,7 +66,7 @@ public record StandingQuery(
             Strategy strategy,
             DataFormat format,
             int partitionCount) {
-        this(id, name, plan, startNanos, strategy, Placement.DEFAULT, format, partitionCount, PRIMARY_COHORT, null);
+        this(id, name, plan, startNanos, strategy, Placement.DEFAULT, format, partitionCount, PRIMARY_COHORT, null, 0);
     }
 
     public StandingQuery withCohort(int newCohort) {
@@ -72,12 +85,47 @@ public record StandingQuery(
 
     private StandingQuery withCohorts(int newCohort, @Nullable Integer newNamingCohort) {
         return new StandingQuery(
-                id, name, plan, startNanos, strategy, placement, format, partitionCount, newCohort, newNamingCohort);
+                id,
+                name,
+                plan,
+                startNanos,
+                strategy,
+                placement,
+                format,
+                partitionCount,
+                newCohort,
+                newNamingCohort,
+                schemaId);
+    }
+
+    public StandingQuery withSchemaId(int newSchemaId) {
+        return new StandingQuery(
+                id,
+                name,
+                plan,
+                startNanos,
+                strategy,
+                placement,
+                format,
+                partitionCount,
+                cohort,
+                namingCohort,
+                newSchemaId);
     }
 
     public StandingQuery withPlacement(Placement newPlacement) {
         return new StandingQuery(
-                id, name, plan, startNanos, strategy, newPlacement, format, partitionCount, cohort, namingCohort);
+                id,
+                name,
+                plan,
+                startNanos,
+                strategy,
+                newPlacement,
+                format,
+                partitionCount,
+                cohort,
+                namingCohort,
+                schemaId);
     }
 
     /**

@@ -1,24 +1,14 @@
 package io.bullpen.plan.table;
 
-import java.util.Arrays;
-import java.util.List;
-
-/** The names of the options that only some {@link DataFormat formats} have. */
+/** The names of the table options that supply schemas. */
 public final class FormatOptions {
     public static final String AVRO_SCHEMA = "avro-schema";
+    public static final String PROTOBUF_DESCRIPTOR_FILE = "protobuf-descriptor-file";
+    public static final String PROTOBUF_MESSAGE = "protobuf-message";
+    public static final String REGISTRY_URL = "schema-registry-url";
 
-    public static final List<String> ALL = Arrays.stream(DataFormat.values())
-            .flatMap(format -> listNames(format).stream())
-            .distinct()
-            .toList();
+    /** Precedes the authentication and TLS properties of the registry's client. */
+    public static final String REGISTRY_PREFIX = "schema-registry.";
 
     private FormatOptions() {}
-
-    /** Returns the options that a table of {@code format} can have. */
-    public static List<String> listNames(DataFormat format) {
-        return switch (format) {
-            case JSON -> List.of();
-            case AVRO -> List.of(AVRO_SCHEMA);
-        };
-    }
 }

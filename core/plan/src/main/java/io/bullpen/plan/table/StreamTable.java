@@ -75,10 +75,15 @@ public record StreamTable(
 
     /** Returns the Kafka client properties among the options, which are empty unless the topic is on another cluster. */
     public SortedMap<String, String> listClientProperties() {
+        return listProperties(PROPERTY_PREFIX);
+    }
+
+    /** Returns the options that start with {@code prefix}, without it. */
+    public SortedMap<String, String> listProperties(String prefix) {
         SortedMap<String, String> properties = new TreeMap<>();
         options.forEach((option, value) -> {
-            if (option.startsWith(PROPERTY_PREFIX)) {
-                properties.put(option.substring(PROPERTY_PREFIX.length()), value);
+            if (option.startsWith(prefix)) {
+                properties.put(option.substring(prefix.length()), value);
             }
         });
         return properties;

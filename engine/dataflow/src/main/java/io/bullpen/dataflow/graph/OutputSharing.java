@@ -34,7 +34,7 @@ final class OutputSharing {
 
     private final Map<Routing, Router> routers = new HashMap<>();
 
-    private record Encoding(DataFormat format, List<Column> columns, List<SqlType> keyTypes) {}
+    private record Encoding(DataFormat format, int schemaId, List<Column> columns, List<SqlType> keyTypes) {}
 
     /**
      * The batch of which a node's batch is a subset.
@@ -107,10 +107,13 @@ final class OutputSharing {
     RowEncoder getEncoder(PhysicalOperator.Output plan) {
         var encoding = new Encoding(
                 plan.query().format(),
+                plan.query().schemaId(),
                 plan.query().plan().columns(),
                 plan.keys().stream().map(Expression::type).toList());
         return encoders.computeIfAbsent(
-                encoding, _ -> RowEncoder.create(encoding.format(), encoding.columns(), encoding.keyTypes()));
+                encoding,
+                _ -> RowEncoder.create(
+                        encoding.format(), encoding.schemaId(), encoding.columns(), encoding.keyTypes()));
     }
 
     Router getRouter(Routing routing) {

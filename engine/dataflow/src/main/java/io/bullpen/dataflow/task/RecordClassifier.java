@@ -1,10 +1,13 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
 import io.bullpen.data.Vector;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.RowDecoder;
+import io.bullpen.formats.confluent.ConfluentFormat;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.time.DateTimeException;
@@ -12,20 +15,29 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes source records and applies every rule that does not depend on the partition's watermark. */
 public final class RecordClassifier {
     public static final String HEARTBEAT_HEADER = RecordCursor.HEARTBEAT_HEADER;
     public static final int MAX_VALUE_BYTES = 1 << 20;
+    private static final int MAX_REQUESTED_SCHEMAS = 16;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
-    private final RowDecoder decoder;
+    private final StreamTable table;
     private final RecordValues values = new RecordValues();
     private final int timeColumnIndex;
     private final @Nullable SourcePartitioning partitioning;
     private final boolean usesLogTimestamp;
+    private final boolean usesRegistry;
     private final long maxFutureSkewNanos;
+    private SchemaHistory history;
+    private RowDecoder decoder;
+    /** True if a schema was registered after records had named it, so that a record can decode and still be rejected. */
+    private boolean hasLateSchema;
+
     private int firstDecodedRow;
     private long timeNanos;
     private long timeCapNanos = Long.MAX_VALUE;
@@ -38,6 +50,8 @@ public final class RecordClassifier {
         LATE,
         /** It is too far ahead of the local clock, and the catalog has no arrival bound for it yet. */
         UNDECIDED,
+        /** It names a writer schema about which the {@link SchemaHistory} says nothing yet. */
+        UNKNOWN_SCHEMA,
         INVALID_RECORD,
         WRONG_PARTITION,
         FUTURE_TIMESTAMP;
@@ -48,12 +62,47 @@ public final class RecordClassifier {
         }
     }
 
-    public RecordClassifier(StreamTable table) {
-        decoder = RowDecoder.create(table);
+    public RecordClassifier(StreamEntry stream) {
+        table = stream.table();
+        history = stream.schemaHistory();
+        decoder = RowDecoder.create(table, history);
         timeColumnIndex = table.timeColumnIndex();
         partitioning = table.partitioning();
+        usesRegistry = table.format().usesRegistry();
+        setHistory(history);
         usesLogTimestamp = table.maxFutureSkewNanos() != null;
         maxFutureSkewNanos = Objects.requireNonNullElse(table.maxFutureSkewNanos(), 0L);
+    }
+
+    public SchemaHistory getHistory() {
+        return history;
+    }
+
+    /** Applies to the records that are decoded from now on. */
+    public void setHistory(SchemaHistory newHistory) {
+        if (!newHistory.schemas().keySet().equals(history.schemas().keySet())) {
+            decoder = RowDecoder.create(table, newHistory);
+        }
+        history = newHistory;
+        hasLateSchema = history.missingSchemas().stream()
+                .anyMatch(missing -> history.schemas().containsKey(missing.id()));
+    }
+
+    /** Returns the unknown schema IDs of the cursor's current record and some successors, past which it moves the cursor. */
+    public SortedSet<Integer> collectUnknownSchemaIds(int partition, RecordCursor record) {
+        SortedSet<Integer> ids = new TreeSet<>();
+        do {
+            int id = readSchemaId(record);
+            if (id >= 0 && !history.isDecided(id, partition, record.getOffset())) {
+                ids.add(id);
+            }
+        } while (ids.size() < MAX_REQUESTED_SCHEMAS && record.advance());
+        return ids;
+    }
+
+    public static int readSchemaId(RecordCursor record) {
+        int start = record.getValueOffset();
+        return ConfluentFormat.readSchemaId(record.getValueArray(), start, start + record.getValueLength());
     }
 
     /** Classifies the cursor's current record, and decodes its value into {@code row} of {@code columns}. */
@@ -85,6 +134,15 @@ public final class RecordClassifier {
                     "the value has %d bytes; the limit is %d".formatted(record.getValueLength(), MAX_VALUE_BYTES));
         }
         String problem = decoder.getProblem(row - firstDecodedRow);
+        if (usesRegistry && (problem != null || hasLateSchema)) {
+            int id = readSchemaId(record);
+            if (history.isMissing(id, partition, record.getOffset())) {
+                return rejectRecord(Kind.INVALID_RECORD, "schema " + id + " was not in the registry");
+            }
+            if (id >= 0 && !history.schemas().containsKey(id)) {
+                return Kind.UNKNOWN_SCHEMA;
+            }
+        }
         if (problem != null) {
             return rejectRecord(Kind.INVALID_RECORD, problem);
         }

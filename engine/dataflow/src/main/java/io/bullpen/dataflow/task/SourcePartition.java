@@ -9,7 +9,9 @@ import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 
 /** The read offset and the watermark of one source partition. */
 final class SourcePartition {
@@ -23,6 +25,7 @@ final class SourcePartition {
     private int lastLeaderEpoch = ReadPosition.UNKNOWN_EPOCH;
     private long endOffset;
     private boolean awaitingBound;
+    private List<Integer> awaitedSchemaIds = List.of();
     private RecordCounts counts;
     private String lastRejection = "";
 
@@ -49,9 +52,9 @@ final class SourcePartition {
         return watermark;
     }
 
-    /** Returns true if the next record cannot be classified until the catalog has an arrival bound for it. */
-    boolean isAwaitingBound() {
-        return awaitingBound;
+    /** Returns true if the next record cannot be classified until the catalog has an arrival bound or a schema for it. */
+    boolean isAwaitingCatalog() {
+        return awaitingBound || !awaitedSchemaIds.isEmpty();
     }
 
     /** Returns the next offset to read, with the watermark and the counts before it. */
@@ -75,6 +78,10 @@ final class SourcePartition {
 
     void setLastRejection(String detail) {
         lastRejection = detail;
+    }
+
+    void awaitSchemas(Collection<Integer> ids) {
+        awaitedSchemaIds = List.copyOf(ids);
     }
 
     void awaitBound() {
@@ -113,6 +120,7 @@ final class SourcePartition {
                 watermark.getNanos(),
                 nowMillis - monitor.getLastAdvanceMillis(),
                 monitor.computeOutcomes(counts, lastRejection),
-                awaitingBound ? watermark.getArrivalCheck().createRequest(clock.getEpochNanos()) : null);
+                awaitingBound ? watermark.getArrivalCheck().createRequest(clock.getEpochNanos()) : null,
+                awaitedSchemaIds);
     }
 }

@@ -14,6 +14,7 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.statistics.RowSampler;
 import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class SourceReader {
     private long catalogVersion;
     private long heldVersion = -1;
     private long maxFetchedTimeNanos;
+    private long undecidedOffset;
     private boolean fetching;
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
@@ -50,7 +52,7 @@ final class SourceReader {
         this.stream = stream;
         this.sink = sink;
         this.progressListener = progressListener;
-        classifier = new RecordClassifier(stream.table());
+        classifier = new RecordClassifier(stream);
         sideOutputs = new SideOutputs(context, stream, sink);
         truncationGuard =
                 new TruncationGuard(stream.table().topic(), context.generation().recovery());
@@ -85,6 +87,11 @@ final class SourceReader {
     void onCatalog(Catalog catalog) {
         catalogVersion = catalog.version();
         partitions.forEach(partition -> partition.onCatalog(catalog));
+        SchemaHistory history = catalog.getStream(stream.table().name()).schemaHistory();
+        if (!history.equals(classifier.getHistory())) {
+            classifier.setHistory(history);
+            partitions.forEach(partition -> partition.awaitSchemas(List.of()));
+        }
         Runnable released = heldFetch;
         if (released != null && catalogVersion > heldVersion) {
             heldFetch = null;
@@ -131,7 +138,7 @@ final class SourceReader {
         }
         long horizonNanos = buffer.findHorizonNanos();
         List<SourcePartition> selected = partitions.stream()
-                .filter(partition -> partition.getWatermarkNanos() <= horizonNanos && !partition.isAwaitingBound())
+                .filter(partition -> partition.getWatermarkNanos() <= horizonNanos && !partition.isAwaitingCatalog())
                 .toList();
         if (selected.isEmpty()) {
             return;
@@ -217,7 +224,7 @@ final class SourceReader {
         maxFetchedTimeNanos = Long.MIN_VALUE;
         RecordCursor record = fetched.records();
         partition.getWatermark().setClock(context.scope().getEpochNanos());
-        while (!partition.isAwaitingBound() && record.advance()) {
+        while (!partition.isAwaitingCatalog() && record.advance()) {
             RowChunk chunk = buffer.getOpenChunk();
             int firstRow = chunk.getRowCount();
             int count = classifier.decodeRecords(record, buffer.getFreeRowCount(), chunk.getColumns(), firstRow);
@@ -225,7 +232,7 @@ final class SourceReader {
             partition.addCounts(counts);
             context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
         }
-        FetchedRecords consumed = partition.isAwaitingBound() ? fetched.truncateAt(record.getOffset()) : fetched;
+        FetchedRecords consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : fetched;
         boolean newEpoch = truncationGuard.admitFetch(start, consumed);
         partition.finishFetch(start, maxFetchedTimeNanos, consumed);
         sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
@@ -263,7 +270,12 @@ final class SourceReader {
                 sideOutputs.addLate(partition, record, timeNanos);
                 lateCount++;
             } else if (kind == RecordClassifier.Kind.UNDECIDED) {
+                undecidedOffset = record.getOffset();
                 partition.awaitBound();
+                break;
+            } else if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
+                undecidedOffset = record.getOffset();
+                partition.awaitSchemas(classifier.collectUnknownSchemaIds(partition.getIndex(), record));
                 break;
             } else if (kind != RecordClassifier.Kind.HEARTBEAT) {
                 sideOutputs.addRejected(partition, record, kind, classifier.getDetail());

@@ -31,6 +31,7 @@ public record TaskStatus(
      *
      * @param stalledMillis the time since its watermark last advanced
      * @param boundRequest null unless the reader waits for an arrival bound at {@code nextOffset}
+     * @param awaitedSchemaIds the writer schemas that the reader needs from the registry
      */
     public record PartitionStatus(
             int partition,
@@ -39,7 +40,8 @@ public record TaskStatus(
             long watermarkNanos,
             long stalledMillis,
             RecentOutcomes outcomes,
-            @Nullable BoundRequest boundRequest) {}
+            @Nullable BoundRequest boundRequest,
+            List<Integer> awaitedSchemaIds) {}
 
     /** A complete checkpoint, with the time from its cut to its completion. */
     public record CheckpointStatus(

@@ -1,5 +1,6 @@
 package io.bullpen.cli.generate;
 
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
@@ -48,6 +49,10 @@ public final class FeedArguments {
     /** {@code workloadDirectory} holds the default list of symbols. {@code columns} is empty for trades. */
     public FeedOptions buildOptions(Parallelism parallelism, Path workloadDirectory, List<ColumnModel> columns)
             throws IOException {
+        if (format != DataFormat.AVRO && format != DataFormat.JSON) {
+            throw new CommandException(
+                    "the generator cannot write %s; use --format avro or json".formatted(format.getSqlName()));
+        }
         Destination destination = new Destination(
                 topic,
                 partitionCount,

@@ -204,6 +204,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new IdleMonitor(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
         new ArrivalRecorder(this, environment.log(), newTerm).start();
+        new SchemaRecorder(this, environment.log().getRegistryTransport(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
         new DataflowMerger(this, environment, latency, newTerm).start();
         new QueryLimiter(this, environment, newTerm).start();

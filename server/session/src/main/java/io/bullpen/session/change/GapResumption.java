@@ -150,7 +150,12 @@ final class GapResumption {
                 point -> committedSideOutputs.put(point.partition(), List.of(new OffsetRange(0, point.offset()))));
         StreamEntry replacement =
                 new StreamEntry(stream.table(), topicId, stream.partitionCount(), List.of(), committedSideOutputs);
-        return new Restart(replacement.withTiming(stream.timing()), points, points);
+        return new Restart(
+                replacement
+                        .withTiming(stream.timing())
+                        .withSchemaHistory(stream.schemaHistory().withoutOffsets()),
+                points,
+                points);
     }
 
     private long findReadOffset(int partition) {

@@ -77,11 +77,12 @@ final class QueryCreation {
     private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
         LogicalPlan plan = translateQuery(statement.query());
         return preparePlanning(plan)
-                .thenCompose(planning -> QueryReplacement.replaceQuery(
-                        context,
-                        existing,
-                        QueryDraft.planQuery(statement.name(), statement.query(), statement.options(), plan, planning),
-                        tails));
+                .thenCompose(planning -> QueryDraft.planQuery(
+                                statement.name(), statement.query(), statement.options(), plan, planning)
+                        .withOutputOf(existing.query())
+                        .registerSchema(context.log(), existing.topic()))
+                .thenComposeAsync(
+                        draft -> QueryReplacement.replaceQuery(context, existing, draft, tails), context.executor());
     }
 
     /** Returns false if {@code statement} has another stream or start than the batch. */
@@ -97,7 +98,11 @@ final class QueryCreation {
                 .thenCompose(planning -> {
                     QueryDraft provisional = QueryDraft.planOutput(
                             statement.name(), statement.query(), statement.options(), plan, planning);
-                    return topicRemoval.get().thenRunAsync(() -> addQuery(provisional, planning), context.executor());
+                    return topicRemoval
+                            .get()
+                            .thenCompose(_ -> provisional.registerSchema(
+                                    context.log(), context.namespace().getResultTopic(statement.name())))
+                            .thenAcceptAsync(registered -> addQuery(registered, planning), context.executor());
                 })
                 .thenApply(_ -> true);
     }

@@ -1,6 +1,8 @@
 package io.bullpen.session.change;
 
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.formats.confluent.RegistryClient;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -11,6 +13,7 @@ import io.bullpen.planner.PlanningContext;
 import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.SqlText;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** A translated query with the planner's decisions, before it has an ID, a dataflow and a start time. */
 public record QueryDraft(
@@ -20,7 +23,8 @@ public record QueryDraft(
         LogicalPlan plan,
         Partitioning partitioning,
         DataFormat format,
-        int partitionCount) {
+        int partitionCount,
+        int schemaId) {
 
     public static QueryDraft planQuery(
             String name, SqlText sql, QueryOptions options, LogicalPlan plan, PlanningContext context) {
@@ -39,7 +43,8 @@ public record QueryDraft(
                         plan, Objects.requireNonNullElse(options.strategy(), Strategy.SINGLE), context),
                 Objects.requireNonNullElse(options.format(), plan.findStream().format()),
                 Objects.requireNonNullElseGet(
-                        options.partitionCount(), () -> Planner.choosePartitionCount(plan, context.statistics())));
+                        options.partitionCount(), () -> Planner.choosePartitionCount(plan, context.statistics())),
+                0);
     }
 
     /** Returns the draft of a successor of {@code old} with the same definition. */
@@ -52,7 +57,8 @@ public record QueryDraft(
                 query.plan(),
                 new Partitioning(query.strategy(), query.placement()),
                 query.format(),
-                query.partitionCount());
+                query.partitionCount(),
+                query.schemaId());
     }
 
     /** Returns this draft with the forced strategy, or else the cheapest. */
@@ -61,17 +67,28 @@ public record QueryDraft(
     }
 
     QueryDraft withPartitioning(Partitioning chosen) {
-        return new QueryDraft(name, sql, options, plan, chosen, format, partitionCount);
+        return new QueryDraft(name, sql, options, plan, chosen, format, partitionCount, schemaId);
+    }
+
+    /** Registers the schema of the results for {@code topic}, if the format has a registry, and returns this draft with its ID. */
+    CompletableFuture<QueryDraft> registerSchema(LogService log, String topic) {
+        return format.usesRegistry()
+                ? new RegistryClient(log.getRegistryTransport(), plan.findStream(), format)
+                        .registerResultSchema(topic, name, plan.columns())
+                        .thenApply(id ->
+                                new QueryDraft(name, sql, options, plan, partitioning, format, partitionCount, id))
+                : CompletableFuture.completedFuture(this);
     }
 
     public StandingQuery toQuery(int id, long startNanos) {
         return new StandingQuery(id, name, plan, startNanos, partitioning.strategy(), format, partitionCount)
-                .withPlacement(partitioning.placement());
+                .withPlacement(partitioning.placement())
+                .withSchemaId(schemaId);
     }
 
     /** Returns this draft with the format and the partitions of the topic that {@code query} writes. */
     QueryDraft withOutputOf(StandingQuery query) {
-        return new QueryDraft(name, sql, options, plan, partitioning, query.format(), query.partitionCount());
+        return new QueryDraft(name, sql, options, plan, partitioning, query.format(), query.partitionCount(), schemaId);
     }
 
     /** Returns true if it sets {@code 'partitioning'} to another value than {@code old} has. */

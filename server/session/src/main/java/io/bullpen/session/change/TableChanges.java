@@ -10,6 +10,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.formats.RecordFormat;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
@@ -106,10 +107,12 @@ final class TableChanges {
                         topic.partitionCount(),
                         List.of(),
                         Map.of())
-                .withTiming(applyOptions(StreamTiming.DEFAULT, table.options()));
+                .withTiming(applyOptions(StreamTiming.DEFAULT, table.options()))
+                .withSchemaHistory(RecordFormat.of(table.format()).loadSchemas(table));
         return TopicSample.checkDefinition(context.log(), context.executor(), entry, context.notices())
-                .thenCompose(_ -> OutputTopics.createSideOutputs(context, table.name()))
-                .thenCompose(_ -> {
+                .thenCompose(sampled ->
+                        OutputTopics.createSideOutputs(context, table.name()).thenApply(_ -> sampled))
+                .thenCompose(sampled -> {
                     if (!topic.logAppendTime() && table.maxFutureSkewNanos() != null) {
                         context.notices()
                                 .accept(
@@ -117,7 +120,7 @@ final class TableChanges {
                                                         + " other records late; set message.timestamp.type=LogAppendTime on the topic")
                                                 .formatted(table.topic()));
                     }
-                    return context.recordChanges(List.of(entry));
+                    return context.recordChanges(List.of(sampled));
                 });
     }
 

@@ -6,6 +6,8 @@ import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.dataflow.task.RowChunk;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.formats.confluent.RegistryClient;
+import io.bullpen.plan.table.SchemaHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ final class PreviewSource implements AutoCloseable {
     /** With more pending rows than this, only the partitions that hold back the watermark are read. */
     private static final long READ_AHEAD_BYTES = 8 << 20;
 
+    private final PreviewInput input;
     private final TopicReader reader;
     private final RecordClassifier classifier;
     private final PendingRows rows;
@@ -28,7 +31,9 @@ final class PreviewSource implements AutoCloseable {
     /** Creates a source that omits the rows before {@code startNanos}. */
     PreviewSource(PreviewInput input, List<OffsetRange> ranges, long startNanos) {
         this.startNanos = startNanos;
-        classifier = new RecordClassifier(input.table());
+        classifier = new RecordClassifier(
+                input.catalog().getStream(input.table().name()).withTable(input.table()));
+        this.input = input;
         rows = new PendingRows(input.table());
         watermarks = new PartitionWatermark[ranges.size()];
         Arrays.setAll(watermarks, input::createWatermark);
@@ -74,12 +79,23 @@ final class PreviewSource implements AutoCloseable {
         reader.close();
     }
 
-    private void addRecord(int partition, RecordCursor record) {
+    private void addRecord(int partition, RecordCursor record) throws InterruptedException {
         RowChunk chunk = rows.openChunk();
         RecordClassifier.Kind kind = watermarks[partition].applyRecord(
                 classifier.classifyRecord(partition, record, chunk.getColumns(), chunk.getRowCount()),
                 record,
                 classifier);
+        if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
+            RegistryClient registry = new RegistryClient(
+                    input.topic().log().getRegistryTransport(),
+                    input.table(),
+                    input.table().format());
+            SchemaHistory found = Topic.awaitResponse(
+                    registry.resolveSchemas(List.of(RecordClassifier.readSchemaId(record)), partition, Long.MAX_VALUE));
+            classifier.setHistory(classifier.getHistory().plus(found));
+            addRecord(partition, record);
+            return;
+        }
         long timeNanos = classifier.getTimeNanos();
         if (kind == RecordClassifier.Kind.ROW) {
             if (timeNanos >= startNanos) {

@@ -32,7 +32,7 @@ record Topic(LogService log, String name, String id, List<OffsetRange> offsets) 
                 throw new QueryException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot read from Kafka: " + failure.getMessage());
             }
-            throw new IllegalStateException(e);
+            throw e.getCause() instanceof QueryException error ? error : new IllegalStateException(e);
         }
     }
 }

@@ -7,6 +7,7 @@ import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,10 @@ public final class TopicSample {
     private final StreamTable table;
     private final List<Rejection> rejections = new ArrayList<>();
     private int validCount;
+    /** The rejected records that start like those of a schema registry's serializers. */
+    private int framedCount;
+
+    private SchemaHistory history = SchemaHistory.EMPTY;
 
     private record Rejection(int partition, long offset, RecordClassifier.Kind kind, String detail) {}
 
@@ -33,8 +38,9 @@ public final class TopicSample {
         this.table = table;
     }
 
-    /** Fails if {@code stream} would reject most sampled records, and sends a notice if it would reject some. */
-    public static CompletableFuture<Void> checkDefinition(
+    /** Fails if {@code stream} would reject most sampled records, and sends a notice if it would reject some.
+     * Returns {@code stream} with the writer schemas of those records. */
+    public static CompletableFuture<StreamEntry> checkDefinition(
             LogService log, Executor executor, StreamEntry stream, Consumer<String> notices) {
         TopicSample sample = new TopicSample(stream.table());
         return log.listOffsets(stream.table().topic())
@@ -43,7 +49,8 @@ public final class TopicSample {
                         ranges -> TopicScanner.scanRanges(log, executor, stream, ranges, sample::addRecord)
                                 .thenRun(() -> sample.reportRejections(notices))
                                 .thenCompose(_ -> ColumnSample.checkColumns(log, executor, stream, ranges, notices)),
-                        executor);
+                        executor)
+                .thenApply(_ -> stream.withSchemaHistory(sample.history.withoutOffsets()));
     }
 
     private static List<OffsetRange> selectRanges(List<OffsetRange> offsets) {
@@ -55,9 +62,11 @@ public final class TopicSample {
 
     private void addRecord(
             int partition, RecordCursor record, RecordClassifier.Kind kind, RecordClassifier classifier) {
+        history = classifier.getHistory();
         if (kind == RecordClassifier.Kind.ROW) {
             validCount++;
         } else if (kind != RecordClassifier.Kind.HEARTBEAT) {
+            framedCount += RecordClassifier.readSchemaId(record) >= 0 ? 1 : 0;
             rejections.add(new Rejection(partition, record.getOffset(), kind, classifier.getDetail()));
         }
     }
@@ -91,7 +100,12 @@ public final class TopicSample {
                 .getFirst();
     }
 
-    private static String suggestCorrection(RecordClassifier.Kind kind) {
+    private String suggestCorrection(RecordClassifier.Kind kind) {
+        if (kind == RecordClassifier.Kind.INVALID_RECORD
+                && !table.format().usesRegistry()
+                && framedCount == rejections.size()) {
+            return "the values seem to start with a schema ID, so try the format 'avro-confluent' or 'protobuf-confluent'";
+        }
         return switch (kind) {
             case WRONG_PARTITION ->
                 "remove 'partitioned-by', or set 'partitioner' to the producer's ('murmur2' or 'crc32')";

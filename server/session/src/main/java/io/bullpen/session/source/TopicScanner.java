@@ -10,6 +10,8 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.environment.log.RegistryTransport;
+import io.bullpen.formats.confluent.RegistryClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ final class TopicScanner {
 
     private final StreamEntry stream;
     private final LogReader reader;
+    private final RegistryTransport registry;
     private final Executor executor;
     private final List<OffsetRange> remainingRanges;
     private final Visitor visitor;
@@ -41,16 +44,18 @@ final class TopicScanner {
     private TopicScanner(
             StreamEntry stream,
             LogReader reader,
+            RegistryTransport registry,
             Executor executor,
             List<OffsetRange> ranges,
             Vector[] columns,
             Visitor visitor) {
         this.stream = stream;
         this.reader = reader;
+        this.registry = registry;
         this.executor = executor;
         this.remainingRanges = new ArrayList<>(ranges);
         this.visitor = visitor;
-        this.classifier = new RecordClassifier(stream.table());
+        this.classifier = new RecordClassifier(stream);
         this.columns = columns;
     }
 
@@ -75,7 +80,8 @@ final class TopicScanner {
             Vector[] columns,
             Visitor visitor) {
         LogReader reader = log.openReader();
-        TopicScanner scanner = new TopicScanner(stream, reader, executor, ranges, columns, visitor);
+        TopicScanner scanner =
+                new TopicScanner(stream, reader, log.getRegistryTransport(), executor, ranges, columns, visitor);
         scanner.fetchRemaining();
         return scanner.result.whenComplete((_, _) -> reader.close());
     }
@@ -94,32 +100,56 @@ final class TopicScanner {
             return;
         }
         var _ = reader.fetch(requests, FETCH_WAIT_MILLIS)
-                .thenAcceptAsync(responses -> visitResponses(requests, responses), executor)
+                .thenComposeAsync(responses -> visitResponses(requests, responses), executor)
                 .exceptionally(failure -> {
                     result.completeExceptionally(failure);
                     return null;
                 });
     }
 
-    private void visitResponses(List<PartitionFetch> requests, List<FetchedRecords> responses) {
+    private CompletableFuture<Void> visitResponses(List<PartitionFetch> requests, List<FetchedRecords> responses) {
         List<OffsetRange> previousRanges = List.copyOf(remainingRanges);
         for (int index = 0; index < requests.size(); index++) {
-            visitRecords(requests.get(index).partition().index(), responses.get(index));
+            int partition = requests.get(index).partition().index();
+            if (!visitRecords(partition, responses.get(index))) {
+                return resolveSchemas(partition, responses.get(index));
+            }
         }
         emptyFetchCount = remainingRanges.equals(previousRanges) ? emptyFetchCount + 1 : 0;
         fetchRemaining();
+        return CompletableFuture.allOf();
     }
 
-    private void visitRecords(int partition, FetchedRecords fetched) {
+    private CompletableFuture<Void> resolveSchemas(int partition, FetchedRecords fetched) {
+        return new RegistryClient(registry, stream.table(), stream.table().format())
+                .resolveSchemas(
+                        classifier.collectUnknownSchemaIds(partition, fetched.records()),
+                        partition,
+                        fetched.endOffset())
+                .thenAcceptAsync(
+                        found -> {
+                            classifier.setHistory(classifier.getHistory().plus(found));
+                            fetchRemaining();
+                        },
+                        executor);
+    }
+
+    /** Returns false if it stops at a record whose schema is unknown. */
+    private boolean visitRecords(int partition, FetchedRecords fetched) {
         long endOffset = remainingRanges.get(partition).end();
         RecordCursor records = fetched.records();
         while (records.advance() && records.getOffset() < endOffset) {
             for (Vector column : columns) {
                 column.reset(1);
             }
-            visitor.visitRecord(
-                    partition, records, classifier.classifyRecord(partition, records, columns, 0), classifier);
+            RecordClassifier.Kind kind = classifier.classifyRecord(partition, records, columns, 0);
+            if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
+                remainingRanges.set(partition, new OffsetRange(records.getOffset(), endOffset));
+                return false;
+            }
+            visitor.visitRecord(partition, records, kind, classifier);
         }
         remainingRanges.set(partition, new OffsetRange(Math.min(fetched.nextOffset(), endOffset), endOffset));
+        return true;
     }
 }

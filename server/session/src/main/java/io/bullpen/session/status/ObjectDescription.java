@@ -108,7 +108,7 @@ public final class ObjectDescription {
         addProperty("strategy", Planner.formatStrategy(CatalogLookup.getStrategy(catalog, entry)));
         addProperty("topic", entry.topic());
         addProperty("partitions", query.partitionCount());
-        addProperty("format", StatusViews.formatConstant(query.format()));
+        addProperty("format", query.format().getSqlName());
         addProperty("start time", StatusViews.formatTime(query.startNanos(), "the beginning"));
         if (entry.hasOutput() && entry.outputStartNanos() > query.startNanos()) {
             addProperty("output start time", ValueText.formatTimestamp(entry.outputStartNanos()));
@@ -143,7 +143,7 @@ public final class ObjectDescription {
 
     private void addSchema(DataFormat format, @Nullable String schema) {
         if (schema != null) {
-            addProperty(StatusViews.formatConstant(format) + " schema", schema);
+            addProperty(format.getSqlName() + " schema", schema);
         }
     }
 

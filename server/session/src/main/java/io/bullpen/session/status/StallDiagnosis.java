@@ -45,6 +45,10 @@ record StallDiagnosis(DataflowProgress progress) {
     }
 
     private String explainPartition(PartitionStatus partition) {
+        if (!partition.awaitedSchemaIds().isEmpty()) {
+            return "and waits for schema %d from the registry; the coordinator's log has the cause"
+                    .formatted(partition.awaitedSchemaIds().getFirst());
+        }
         if (partition.boundRequest() != null) {
             return "at offset %d, which is dated in the future; check the clocks of its producer and of the workers"
                     .formatted(partition.nextOffset());

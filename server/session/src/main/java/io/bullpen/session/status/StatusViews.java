@@ -57,7 +57,10 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addText("kind", table -> table instanceof StreamTable ? "stream" : "reference")
                 .addText("topic", table -> table instanceof StreamTable stream ? stream.topic() : null)
                 .addText(
-                        "format", table -> table instanceof StreamTable stream ? formatConstant(stream.format()) : null)
+                        "format",
+                        table -> table instanceof StreamTable stream
+                                ? stream.format().getSqlName()
+                                : null)
                 .addInteger(
                         "partitions",
                         table -> table instanceof StreamTable

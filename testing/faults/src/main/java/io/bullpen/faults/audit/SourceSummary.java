@@ -46,7 +46,8 @@ final class SourceSummary {
             readPartition(
                     index,
                     partitions.get(index),
-                    new PartitionClassifier(stream.table(), index, stream.advances(), stream.arrivalBounds()));
+                    new PartitionClassifier(
+                            stream.table(), stream.schemaHistory(), index, stream.advances(), stream.arrivalBounds()));
         }
     }
 

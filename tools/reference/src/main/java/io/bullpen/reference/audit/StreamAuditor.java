@@ -96,6 +96,7 @@ final class StreamAuditor {
                 .filter(point -> point.offset() <= range.offsets().start());
         return new PartitionClassifier(
                 stream.table(),
+                stream.schemaHistory(),
                 range.partition(),
                 Stream.concat(stream.advances().stream(), earlierPoints).toList(),
                 stream.arrivalBounds());

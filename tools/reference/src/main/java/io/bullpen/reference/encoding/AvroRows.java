@@ -5,6 +5,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.FormatOptions;
 import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,9 +19,9 @@ import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in Avro's binary encoding. A nullable column is the union {@code ["null", T]}. */
-final class AvroRows implements RowFormat {
+final class AvroRows implements ReferenceFormat {
     @Override
-    public Parser createParser(StreamTable table) {
+    public Parser createParser(StreamTable table, SchemaHistory history) {
         String schema = table.options().get(FormatOptions.AVRO_SCHEMA);
         return schema == null ? bytes -> parsePositionally(bytes, table) : AvroValues.createParser(schema);
     }
@@ -37,7 +38,7 @@ final class AvroRows implements RowFormat {
     }
 
     @Override
-    public byte[] encodeResult(@Nullable Object[] row, List<Column> columns) {
+    public byte[] encodeResult(@Nullable Object[] row, List<Column> columns, int schemaId) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Encoder encoder = EncoderFactory.get().directBinaryEncoder(bytes, null);
         try {

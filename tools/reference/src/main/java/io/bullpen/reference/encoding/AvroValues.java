@@ -23,7 +23,7 @@ final class AvroValues {
         decoder = DecoderFactory.get().binaryDecoder(bytes, null);
     }
 
-    static RowFormat.Parser createParser(String schemaText) {
+    static ReferenceFormat.Parser createParser(String schemaText) {
         Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION)
                 .setValidateDefaults(false)
                 .parse(schemaText);

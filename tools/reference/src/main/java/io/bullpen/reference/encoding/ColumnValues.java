@@ -2,6 +2,7 @@ package io.bullpen.reference.encoding;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.reference.expression.ExactNumbers;
 import io.bullpen.reference.expression.TimeValues;
 import java.io.IOException;
@@ -30,6 +31,11 @@ final class ColumnValues {
     /** {@code unitNanos} is the table's {@code 'timestamp-unit'}. */
     static @Nullable Object convertValue(@Nullable FieldValue value, Column column, @Nullable Long unitNanos)
             throws IOException {
+        if (value instanceof FieldValue.TextOrOther either) {
+            return column.type().kind() == TypeKind.VARCHAR
+                    ? either.text()
+                    : convertValue(either.other(), column, unitNanos);
+        }
         if (value == null) {
             checkValue(column.nullable(), column);
             return null;

@@ -35,6 +35,9 @@ sealed interface FieldValue {
 
     record Text(String text) implements FieldValue {}
 
+    /** A Protobuf enum or empty string, which is {@code text} in a VARCHAR, and {@code other} in any other column. */
+    record TextOrOther(String text, @Nullable FieldValue other) implements FieldValue {}
+
     /** A time in a unit that the schema states. */
     record Time(BigDecimal epochNanos) implements FieldValue {}
 

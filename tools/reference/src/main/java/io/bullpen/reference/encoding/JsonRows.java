@@ -8,6 +8,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.expression.TimeValues;
 import java.io.IOException;
@@ -19,17 +20,17 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Rows as JSON objects. */
-final class JsonRows implements RowFormat {
+final class JsonRows implements ReferenceFormat {
     private static final JsonFactory FACTORY = new JsonFactory();
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     @Override
-    public Parser createParser(StreamTable table) {
+    public Parser createParser(StreamTable table, SchemaHistory history) {
         return JsonRows::parseRecord;
     }
 
     @Override
-    public byte[] encodeResult(@Nullable Object[] row, List<Column> columns) {
+    public byte[] encodeResult(@Nullable Object[] row, List<Column> columns, int schemaId) {
         return formatRow(row, columns).getBytes(StandardCharsets.UTF_8);
     }
 

@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.reference.execution.KeyedNode;
 import java.io.IOException;
@@ -20,7 +21,12 @@ public final class RowFormats {
     private RowFormats() {}
 
     public static byte[] encodeRow(@Nullable Object[] row, List<Column> columns, DataFormat format) {
-        return RowFormat.of(format).encodeResult(row, columns);
+        return ReferenceFormat.of(format).encodeResult(row, columns, 0);
+    }
+
+    /** Encodes a result of {@code query}, with the ID of its registered schema. */
+    public static byte[] encodeRow(@Nullable Object[] row, StandingQuery query) {
+        return ReferenceFormat.of(query.format()).encodeResult(row, query.plan().columns(), query.schemaId());
     }
 
     public static String formatJson(@Nullable Object[] row, List<Column> columns) {
@@ -49,7 +55,7 @@ public final class RowFormats {
         }
         try {
             return (Long) ColumnValues.convertValue(
-                    RowFormat.of(format).parseResult(bytes, columns).get(index), columns.get(index), null);
+                    ReferenceFormat.of(format).parseResult(bytes, columns).get(index), columns.get(index), null);
         } catch (IOException _) {
             return null;
         }
@@ -63,7 +69,7 @@ public final class RowFormats {
 
     private static @Nullable Object[] decodeResult(byte[] bytes, List<Column> columns, DataFormat format)
             throws IOException {
-        List<@Nullable FieldValue> values = RowFormat.of(format).parseResult(bytes, columns);
+        List<@Nullable FieldValue> values = ReferenceFormat.of(format).parseResult(bytes, columns);
         @Nullable Object[] row = new Object[columns.size()];
         for (int index = 0; index < row.length; index++) {
             row[index] = ColumnValues.convertValue(values.get(index), columns.get(index), null);

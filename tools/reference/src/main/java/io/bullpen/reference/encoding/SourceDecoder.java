@@ -2,30 +2,39 @@ package io.bullpen.reference.encoding;
 
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.store.CommittedRecord;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the source records of one table, by parsing each record whole and then following the path of each column. */
 public final class SourceDecoder {
     private final StreamTable table;
-    private final RowFormat.Parser parser;
+    private final SchemaHistory history;
+    private final ReferenceFormat.Parser parser;
 
-    public SourceDecoder(StreamTable table) {
+    public SourceDecoder(StreamTable table, SchemaHistory history) {
+        this.history = history;
         this.table = table;
-        parser = RowFormat.of(table.format()).createParser(table);
+        parser = ReferenceFormat.of(table.format()).createParser(table, history);
     }
 
     /**
      * Returns the rows of a record: one, or one for each element of its longest ARRAY column.
      *
-     * @throws IOException if {@code bytes} is malformed, or violates a column's type or {@code NOT NULL}
+     * @throws IOException if the value is malformed, or violates a column's type or {@code NOT NULL}
      */
-    public List<@Nullable Object[]> decodeRows(byte[] bytes) throws IOException {
+    public List<@Nullable Object[]> decodeRows(int partition, CommittedRecord record) throws IOException {
+        byte[] bytes = Objects.requireNonNull(record.value());
+        if (history.isMissing(ConfluentRows.readSchemaId(bytes), partition, record.offset())) {
+            throw new IOException("the registry did not have the record's schema");
+        }
         FieldValue root = parser.parseValue(bytes);
         List<@Nullable Object[]> rows = new ArrayList<>(1);
         for (long rowCount = 1; rows.size() < rowCount; ) {

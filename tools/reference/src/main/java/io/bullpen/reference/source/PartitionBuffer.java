@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +44,9 @@ final class PartitionBuffer {
         this.selector = selector;
         table = source.table();
         endOffset = source.ranges().get(partition).end();
-        classifier = new PartitionClassifier(table, partition, source.advances(), source.arrivalBounds());
-        sourceDecoder = new SourceDecoder(table);
+        classifier = new PartitionClassifier(
+                table, source.schemaHistory(), partition, source.advances(), source.arrivalBounds());
+        sourceDecoder = new SourceDecoder(table, source.schemaHistory());
         skipsRecords = AvroScanner.canScan(table) && !selector.equals(SourceSelector.ALL_ROWS);
     }
 
@@ -124,7 +124,7 @@ final class PartitionBuffer {
         try {
             @Nullable
             Object[] values = sourceDecoder
-                    .decodeRows(Objects.requireNonNull(record.getValue()).copyBytes())
+                    .decodeRows(partition, CommittedRecord.copyOf(record))
                     .getFirst();
             return EventRow.ofSource(timeNanos, partition, record.getOffset(), values);
         } catch (IOException failure) {

@@ -2,6 +2,7 @@ package io.bullpen.reference.source;
 
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.SourceDecoder;
@@ -38,9 +39,13 @@ public final class PartitionClassifier {
 
     /** {@code advances} and {@code bounds} may include those of other partitions. */
     public PartitionClassifier(
-            StreamTable table, int partition, List<SourcePoint> advances, List<ArrivalBound> bounds) {
+            StreamTable table,
+            SchemaHistory history,
+            int partition,
+            List<SourcePoint> advances,
+            List<ArrivalBound> bounds) {
         this.table = table;
-        decoder = new SourceDecoder(table);
+        decoder = new SourceDecoder(table, history);
         this.partition = partition;
         advances.stream().filter(point -> point.partition() == partition).forEach(this.advances::add);
         bounds.stream()
@@ -68,7 +73,7 @@ public final class PartitionClassifier {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }
         try {
-            return classifyRow(record, decoder.decodeRows(record.value()).getFirst());
+            return classifyRow(record, decoder.decodeRows(partition, record).getFirst());
         } catch (IOException _) {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }

@@ -8,6 +8,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +22,11 @@ import java.util.Optional;
  * @param advances the watermarks that do not follow from the records in {@code ranges}
  */
 public record SourceSnapshot(
-        StreamTable table, List<OffsetRange> ranges, List<SourcePoint> advances, List<ArrivalBound> arrivalBounds) {
+        StreamTable table,
+        List<OffsetRange> ranges,
+        List<SourcePoint> advances,
+        List<ArrivalBound> arrivalBounds,
+        SchemaHistory schemaHistory) {
     /** Describes stream {@code name}. {@code storedRanges} must have been listed before {@code catalog} was read. */
     public static SourceSnapshot of(Catalog catalog, String name, List<OffsetRange> storedRanges) {
         StreamEntry stream = catalog.getStream(name);
@@ -42,7 +47,7 @@ public record SourceSnapshot(
                 advances.add(start);
             }
         }
-        return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds());
+        return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds(), stream.schemaHistory());
     }
 
     /** Returns the lowest point at which a query began to read {@code partition} of {@code table}. */

@@ -52,9 +52,7 @@ final class QueryComparison {
             StandingQuery version = entry.query();
             var keyFormatter = RowFormats.createKeyFormatter(version.plan());
             for (EventRow row : outputById.apply(version.id()).rows()) {
-                topic.expectRow(
-                        keyFormatter.apply(row.key()),
-                        RowFormats.encodeRow(row.values(), version.plan().columns(), version.format()));
+                topic.expectRow(keyFormatter.apply(row.key()), RowFormats.encodeRow(row.values(), version));
             }
         }
         topic.readAhead();

@@ -2,7 +2,9 @@ package io.bullpen.reference.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
@@ -34,14 +36,14 @@ class AvroScannerTest {
         Map<List<Long>, String> valuesByHash = new HashMap<>();
         int acceptedCount = 0;
         for (int attempt = 0; attempt < 30_000; attempt++) {
-            byte[] bytes = new AvroRows().encodeResult(row, TABLE.columns());
+            byte[] bytes = new AvroRows().encodeResult(row, TABLE.columns(), 0);
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             int length = bytes.length - (attempt % 10 == 0 ? 1 : 0);
             if (scanner.scanRecord(bytes, 0, length)) {
                 acceptedCount++;
                 @Nullable
-                Object[] decoded = new SourceDecoder(TABLE)
-                        .decodeRows(Arrays.copyOf(bytes, length))
+                Object[] decoded = new SourceDecoder(TABLE, SchemaHistory.EMPTY)
+                        .decodeRows(0, new CommittedRecord(0, 0, null, Arrays.copyOf(bytes, length), null))
                         .getFirst();
                 assertThat(scanner.getTimeNanos()).isEqualTo(decoded[TABLE.timeColumnIndex()]);
                 for (int index = 0; index < decoded.length; index++) {

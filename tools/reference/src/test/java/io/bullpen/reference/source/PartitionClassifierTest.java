@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.StoredInput;
@@ -140,6 +141,6 @@ class PartitionClassifierTest {
                 null,
                 declared == null ? null : new SourcePartitioning(declared.columnIndex(), declared.partitioner(), 1000),
                 parsed.options());
-        return new PartitionClassifier(table, partition, advances, List.of(bounds));
+        return new PartitionClassifier(table, SchemaHistory.EMPTY, partition, advances, List.of(bounds));
     }
 }

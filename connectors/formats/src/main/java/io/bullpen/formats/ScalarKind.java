@@ -3,7 +3,7 @@ package io.bullpen.formats;
 import io.bullpen.data.TypeKind;
 
 /** The kinds of scalar that a schema can declare, and the columns that each can fill. */
-public enum ValueKind {
+public enum ScalarKind {
     BOOLEAN,
     INTEGER,
     FLOATING_POINT,

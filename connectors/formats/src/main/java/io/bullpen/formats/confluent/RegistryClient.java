@@ -1,0 +1,171 @@
+package io.bullpen.formats.confluent;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.RegistryTransport;
+import io.bullpen.formats.RecordFormat;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.FormatOptions;
+import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The schema registry of one table, for one operation, in which it requests each ID once. Its futures fail with a {@link QueryException} that names the registry and the cause. */
+public final class RegistryClient {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final int SCHEMA_NOT_FOUND = 40403;
+    private static final int MAX_REFERENCE_DEPTH = 64;
+
+    private final RegistryTransport transport;
+    private final List<String> urls;
+    private final SortedMap<String, String> properties;
+    private final ConfluentFormat format;
+    private final Map<Integer, CompletableFuture<Optional<SchemaHistory.WriterSchema>>> lookups = new HashMap<>();
+
+    /** Handles schemas of {@code format}, which must use a registry. */
+    public RegistryClient(RegistryTransport transport, StreamTable table, DataFormat format) {
+        String url = table.options().get(FormatOptions.REGISTRY_URL);
+        if (url == null) {
+            throw new QueryException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "format '%s' needs a schema registry; create table \"%s\" with '%s'"
+                            .formatted(format.getSqlName(), table.name(), FormatOptions.REGISTRY_URL));
+        }
+        this.transport = transport;
+        this.format = (ConfluentFormat) RecordFormat.of(format);
+        urls = List.of(url.split(" *, *", -1));
+        properties = table.listProperties(FormatOptions.REGISTRY_PREFIX);
+    }
+
+    /**
+     * Returns what decides the records of {@code partition} below {@code endOffset} that name one of {@code ids}. Those
+     * records must already exist, because a producer registers a schema before it uses it.
+     */
+    public CompletableFuture<SchemaHistory> resolveSchemas(Collection<Integer> ids, int partition, long endOffset) {
+        return Futures.collectAll(ids.stream()
+                        .map(id -> lookups.computeIfAbsent(id, this::findSchema)
+                                .thenApply(schema -> schema.map(found -> SchemaHistory.ofSchema(id, found))
+                                        .orElseGet(() -> SchemaHistory.ofMissingSchema(
+                                                new SchemaHistory.MissingSchema(id, partition, endOffset)))))
+                        .toList())
+                .thenApply(histories -> histories.stream().reduce(SchemaHistory.EMPTY, SchemaHistory::plus));
+    }
+
+    /** Returns the ID of the newest schema of the values of {@code topic}. */
+    public CompletableFuture<Integer> findLatestId(String topic) {
+        return requestId(formatVersionsPath(topic + "-value") + "/latest", null);
+    }
+
+    /** Registers the schema of a query's results for the values of {@code topic}, and returns its ID. */
+    public CompletableFuture<Integer> registerResultSchema(String topic, String queryName, List<Column> columns) {
+        return requestId(
+                formatVersionsPath(topic + "-value"),
+                MAPPER.createObjectNode()
+                        .put("schemaType", format.getName().getRegistryType())
+                        .put("schema", format.formatResultSchema(queryName, columns))
+                        .toString());
+    }
+
+    /** Only the registry's own error code means that there is no schema. A proxy or a wrong path also answers 404. */
+    private CompletableFuture<Optional<SchemaHistory.WriterSchema>> findSchema(int id) {
+        String path = "/schemas/ids/" + id + format.getSchemaQuery();
+        return sendRequest(0, path, null).thenCompose(response -> {
+            if (response.status() == 404
+                    && parseBody(response).path("error_code").asInt() == SCHEMA_NOT_FOUND) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            JsonNode schema = requireField(path, response, "schema");
+            String type = schema.path("schemaType").asText("AVRO");
+            if (!type.equals(format.getName().getRegistryType())) {
+                return CompletableFuture.completedFuture(Optional.of(new SchemaHistory.WriterSchema(type, "")));
+            }
+            SequencedMap<String, String> texts = new LinkedHashMap<>();
+            return collectTexts("", schema, texts, 0)
+                    .thenApply(_ -> Optional.of(new SchemaHistory.WriterSchema(type, format.linkSchema(texts))));
+        });
+    }
+
+    /** Adds the text of {@code schema} to {@code texts}, after those to which it refers. */
+    private CompletableFuture<Void> collectTexts(
+            String name, JsonNode schema, SequencedMap<String, String> texts, int depth) {
+        if (depth > MAX_REFERENCE_DEPTH) {
+            throw createError("has a schema with more than " + MAX_REFERENCE_DEPTH + " levels of references");
+        }
+        CompletableFuture<Void> done = CompletableFuture.allOf();
+        for (JsonNode reference : schema.path("references")) {
+            String referenceName = reference.path("name").asText();
+            String path = formatVersionsPath(reference.path("subject").asText()) + "/"
+                    + reference.path("version").asInt() + format.getSchemaQuery();
+            done = done.thenCompose(_ -> texts.containsKey(referenceName)
+                    ? CompletableFuture.allOf()
+                    : sendRequest(0, path, null)
+                            .thenCompose(response -> collectTexts(
+                                    referenceName, requireField(path, response, "schema"), texts, depth + 1)));
+        }
+        return done.thenRun(() -> texts.put(name, schema.path("schema").asText()));
+    }
+
+    private CompletableFuture<Integer> requestId(String path, @Nullable String body) {
+        return sendRequest(0, path, body)
+                .thenApply(response ->
+                        requireField(path, response, "id").path("id").asInt());
+    }
+
+    /** Tries the URLs from {@code urlIndex} on, until one answers. */
+    private CompletableFuture<RegistryTransport.Response> sendRequest(
+            int urlIndex, String path, @Nullable String body) {
+        return transport
+                .sendRequest(new RegistryTransport.Request(urls.get(urlIndex), properties, path, body))
+                .exceptionallyCompose(failure -> urlIndex + 1 < urls.size()
+                        ? sendRequest(urlIndex + 1, path, body)
+                        : CompletableFuture.failedFuture(
+                                createError("cannot be reached: " + Scope.unwrapFailure(failure))));
+    }
+
+    /** Returns the body of a successful response that has the field {@code name}. */
+    private JsonNode requireField(String path, RegistryTransport.Response response, String name) {
+        JsonNode body = parseBody(response);
+        if (response.status() != 200 || !body.has(name)) {
+            String reason = response.status() == 401 || response.status() == 403
+                    ? "check the credentials in the table's '%s*' options".formatted(FormatOptions.REGISTRY_PREFIX)
+                    : body.path("message").asText("check '" + FormatOptions.REGISTRY_URL + "'");
+            throw createError("answered %s with status %d: %s".formatted(path, response.status(), reason));
+        }
+        return body;
+    }
+
+    private QueryException createError(String problem) {
+        return new QueryException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the schema registry %s %s".formatted(String.join(",", urls), problem));
+    }
+
+    private static JsonNode parseBody(RegistryTransport.Response response) {
+        try {
+            return MAPPER.readTree(response.body());
+        } catch (IOException _) {
+            return MAPPER.missingNode();
+        }
+    }
+
+    private static String formatVersionsPath(String subject) {
+        return "/subjects/" + URLEncoder.encode(subject, StandardCharsets.UTF_8).replace("+", "%20") + "/versions";
+    }
+}

@@ -1,0 +1,107 @@
+package io.bullpen.plan.table;
+
+import io.bullpen.data.Stored;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The stored input that decides, with the table's definition, how a record is decoded. It only grows, in ways that
+ * change the outcome of no record that had one.
+ *
+ * @param schemas the writer schemas by their registry ID; that of a descriptor file has {@link #FILE_SCHEMA_ID}
+ * @param additions in the order of their statements
+ */
+public record SchemaHistory(
+        @Stored(value = "schemas", defaultJson = "{}") SortedMap<Integer, WriterSchema> schemas,
+
+        @Stored(value = "missingSchemas", defaultJson = "[]")
+        List<MissingSchema> missingSchemas,
+
+        @Stored(value = "additions", defaultJson = "[]") List<ColumnAddition> additions) {
+    public static final SchemaHistory EMPTY = new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of());
+    public static final int FILE_SCHEMA_ID = 0;
+
+    /**
+     * A schema that includes everything to which it refers.
+     *
+     * @param type the registry's {@code schemaType}
+     * @param text an Avro schema, or a Protobuf {@code FileDescriptorSet} in base64 whose last file is the schema's own
+     */
+    public record WriterSchema(
+            @Stored("type") String type, @Stored("text") String text) {}
+
+    /** The registry had no schema {@code id} when {@code partition} had reached {@code endOffset}. */
+    public record MissingSchema(
+            @Stored("id") int id,
+            @Stored("partition") int partition,
+            @Stored("endOffset") long endOffset) {}
+
+    /** The columns from {@code firstIndex} on reject no record below {@code endOffsets}, which are by partition. */
+    public record ColumnAddition(
+            @Stored("firstIndex") int firstIndex,
+            @Stored("endOffsets") List<Long> endOffsets) {
+        public boolean followsRecord(int partition, long offset) {
+            return partition < endOffsets.size() && offset < endOffsets.get(partition);
+        }
+    }
+
+    public static SchemaHistory ofSchema(int id, WriterSchema schema) {
+        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of());
+    }
+
+    public static SchemaHistory ofMissingSchema(MissingSchema missing) {
+        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of());
+    }
+
+    public static SchemaHistory ofAddition(ColumnAddition addition) {
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition));
+    }
+
+    /** Returns true if the record at {@code offset} is rejected for its schema {@code id}, even if that exists now. */
+    public boolean isMissing(int id, int partition, long offset) {
+        for (MissingSchema missing : missingSchemas) {
+            if (missing.id() == id && missing.partition() == partition && offset < missing.endOffset()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean isDecided(int id, int partition, long offset) {
+        return schemas.containsKey(id) || isMissing(id, partition, offset);
+    }
+
+    /** Returns both histories together. A schema is never replaced. */
+    public SchemaHistory plus(SchemaHistory later) {
+        SortedMap<Integer, WriterSchema> allSchemas = new TreeMap<>(later.schemas);
+        allSchemas.putAll(schemas);
+        return new SchemaHistory(
+                allSchemas,
+                Stream.concat(
+                                missingSchemas.stream()
+                                        .filter(missing -> !later.isMissing(
+                                                missing.id(), missing.partition(), missing.endOffset() - 1)),
+                                later.missingSchemas.stream())
+                        .toList(),
+                Stream.concat(additions.stream(), later.additions.stream()).toList());
+    }
+
+    /** Returns the part that holds for any topic. */
+    public SchemaHistory withoutOffsets() {
+        return new SchemaHistory(schemas, List.of(), List.of());
+    }
+
+    /** Omits the missing schemas of the records below {@code startOffsets}, which nobody can read again. */
+    public SchemaHistory pruneBelow(List<Long> startOffsets) {
+        return new SchemaHistory(
+                schemas,
+                missingSchemas.stream()
+                        .filter(missing -> missing.endOffset() > startOffsets.get(missing.partition()))
+                        .toList(),
+                additions);
+    }
+}

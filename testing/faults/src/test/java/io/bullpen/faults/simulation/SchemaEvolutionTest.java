@@ -1,0 +1,93 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.ByteWriter;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.simulation.SimulatedRegistry;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SchemaEvolutionTest extends ClusterFixture {
+    private static final String SCHEMA = """
+            {"type":"record","name":"Event","fields":[%s{"name":"name","type":"string"},
+             {"name":"event_time","type":{"type":"long","logicalType":"timestamp-millis"}}]}""";
+    private static final String QUANTITY_FIELD = "{\"name\":\"quantity\",\"type\":\"long\"},";
+
+    private final SimulatedRegistry registry = log.getRegistry();
+    private final int firstId = registry.registerSchema("events-value", SCHEMA.formatted(""));
+
+    @BeforeEach
+    void startQuery() {
+        log.ensureTopic("events", 2);
+        cluster.startCoordinator("coordinator");
+        cluster.startWorker("worker", 2);
+        cluster.startWorker("second", 1);
+        simulator.runFor(2000);
+        execute("""
+                CREATE TABLE events (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
+                WITH ('topic' = 'events', 'format' = 'avro-confluent', 'schema-registry-url' = 'http://localhost', 'idle-timeout' = '5 s')
+                """);
+        execute("CREATE QUERY totals AS " + TOTALS);
+        runFeed(3000, firstId, null);
+    }
+
+    @Test
+    void waitsForUnreachableRegistryAndReplaysWithoutIt() {
+        int secondId = registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD));
+        registry.setReachable(false);
+        runFeed(10_000, secondId, 5L);
+        assertThat(countRecords("bullpen.results.totals")).isLessThan(60);
+        assertThat(getProgress("totals").explainState()).contains("schema " + secondId + " from the registry");
+
+        registry.setReachable(true);
+        runFeed(4000, secondId, 5L);
+        registry.setReachable(false);
+        cluster.getProcess("second").kill();
+        runFeed(6000, secondId, 5L);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.totals")).isGreaterThan(450);
+        assertThat(countRecords("bullpen.rejected.events") + countRecords("bullpen.late.events"))
+                .isZero();
+    }
+
+    @Test
+    void keepsRejectingRecordWhoseSchemaWasRegisteredLater() {
+        int nextId = registry.registerSchema("other", "\"long\"") + 1;
+        appendRecord(0, nextId, 5L);
+        runFeed(3000, firstId, null);
+        assertThat(registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD)))
+                .isEqualTo(nextId);
+        runFeed(1000, nextId, 5L);
+        execute("CREATE QUERY replayed WITH ('start' = 'earliest', 'format' = 'protobuf-confluent') AS " + TOTALS);
+        runFeed(5000, nextId, 5L);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(1);
+        assertThat(countRecords("bullpen.results.replayed"))
+                .isEqualTo(countRecords("bullpen.results.totals"))
+                .isGreaterThan(230);
+    }
+
+    private void runFeed(int durationMillis, int schemaId, Long quantity) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            appendRecord(0, schemaId, quantity);
+            appendRecord(1, schemaId, quantity);
+            simulator.runFor(100);
+        }
+    }
+
+    private void appendRecord(int partition, int schemaId, Long quantity) {
+        ByteWriter value = new ByteWriter();
+        value.writeByte(0);
+        value.writeInt(Integer.reverseBytes(schemaId));
+        if (quantity != null) {
+            value.writeVarint(quantity);
+        }
+        value.writeString("k" + partition);
+        value.writeVarint(simulator.getEpochMillis());
+        log.appendRecord(new LogPartition("events", partition), null, value.toSlice(), Map.of());
+    }
+}
