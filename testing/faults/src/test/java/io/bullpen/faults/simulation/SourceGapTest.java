@@ -37,11 +37,13 @@ class SourceGapTest extends ClusterFixture {
     void runUntilCheckpointed() {
         startCluster("off");
         runFeed(1000);
-        execute("""
+        // The feed continues during the statement, so that every second has 20 records.
+        CompletableFuture<?> creation = cluster.executeStatement("""
                 CREATE QUERY counts WITH ('partitions' = '1') AS SELECT COUNT(*) AS n
                 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
                 GROUP BY window_start, window_end""");
         runFeedWithLateRecord(5000);
+        assertThat(creation).isCompleted();
     }
 
     @ParameterizedTest
