@@ -160,7 +160,7 @@ public record QueryEntry(
                 transfer);
     }
 
-    QueryEntry withDataflow(int newDataflowId, List<SourcePoint> newStartPoints) {
+    public QueryEntry withDataflow(int newDataflowId, List<SourcePoint> newStartPoints) {
         return new QueryEntry(
                 query,
                 newDataflowId,

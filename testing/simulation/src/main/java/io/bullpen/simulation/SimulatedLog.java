@@ -194,6 +194,13 @@ public final class SimulatedLog {
         simulator.schedule(durationMillis, () -> target.appendMarker(transactionId, committed));
     }
 
+    /** Leaves a transaction of {@code transactionalId} open in {@code partition}, as a writer that dies in it does. */
+    public void openTransaction(String transactionalId, LogPartition partition) {
+        ByteWriter records = new ByteWriter();
+        EncodedRecords.appendRecord(records, null, ByteSlice.EMPTY);
+        replaceProducer(transactionalId).appendChunk(new RecordChunk(partition, records.toSlice()));
+    }
+
     /** Returns the offsets of each partition, or none if the topic does not exist. It takes no simulated time. */
     public List<OffsetRange> listOffsets(String topic) {
         return topics.containsKey(topic)

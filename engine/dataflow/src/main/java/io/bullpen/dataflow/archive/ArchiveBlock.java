@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * block:  | start offset | end offset | leader epoch | record* |
- * record: | offset - start offset | timestamp | key field | value field | heartbeat header field |
+ * record: | offset - start offset | timestamp | 1 if the broker set it: byte | key field | value field | heartbeat header field |
  * </pre>
  *
  * @param offsets includes transaction markers and aborted records, so a block can be empty
@@ -32,6 +32,7 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         while (record.advance()) {
             block.writeVarint(record.getOffset() - startOffset);
             block.writeVarint(record.getTimestampMillis());
+            block.writeByte(record.hasLogAppendTime() ? 1 : 0);
             writeField(block, record.getKey());
             writeField(block, record.getValue());
             writeField(block, record.findHeader(RecordCursor.HEARTBEAT_HEADER));
@@ -70,6 +71,7 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         private final long firstOffset;
         private long offset;
         private long timestampMillis;
+        private boolean logAppendTime;
         private @Nullable ByteSlice key;
         private @Nullable ByteSlice value;
         private @Nullable ByteSlice heartbeat;
@@ -85,6 +87,7 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
             while (source.getRemaining() > 0) {
                 offset = baseOffset + source.readVarint();
                 timestampMillis = source.readVarint();
+                logAppendTime = source.readByte() == 1;
                 key = readField();
                 value = readField();
                 heartbeat = readField();
@@ -103,6 +106,11 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         @Override
         public long getTimestampMillis() {
             return timestampMillis;
+        }
+
+        @Override
+        public boolean hasLogAppendTime() {
+            return logAppendTime;
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayList;
@@ -145,7 +146,8 @@ public final class ArchiveWriter implements AutoCloseable {
                         new LogPartition(stream.table().topic(), index),
                         stream.topicId(),
                         findNextOffset(index, checkpoint),
-                        FETCH_BYTES / partitions.size()))
+                        FETCH_BYTES / partitions.size(),
+                        ReadPosition.UNKNOWN_EPOCH))
                 .toList();
         return reader.fetch(requests, 0).thenComposeAsync(results -> commitFetched(requests, results), executor);
     }

@@ -29,6 +29,10 @@ public final class ErrorOutput {
         this.buffers = buffers;
     }
 
+    int getQueryId() {
+        return query.id();
+    }
+
     /** Returns a listener that reports a row of {@code input} to each of {@code outputs}. */
     static RowErrorListener bindListener(InputBinder input, List<ErrorOutput> outputs) {
         ColumnReader times = input.bind(PhysicalOperator.TIME);

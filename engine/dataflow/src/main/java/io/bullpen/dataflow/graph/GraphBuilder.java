@@ -84,7 +84,7 @@ final class GraphBuilder {
         plan.nodes().reversed().forEach(this::collectOverInput);
         outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());
         profiler.addNode(plan.nodes().getFirst(), scan.getOutput(), () -> 0);
-        plan.nodes().stream().skip(1).forEach(this::addNode);
+        plan.nodes().stream().skip(1).forEach(this::addGuardedNode);
         statefulNodes.values().forEach(StatefulNode::migrateState);
         previous = null;
         return new GraphParts(
@@ -143,7 +143,14 @@ final class GraphBuilder {
                 : boundaryStages.getFirstStageInput(node);
     }
 
-    private void addNode(PhysicalNode node) {
+    private void addGuardedNode(PhysicalNode node) {
+        var guard = new OperatorGuard(
+                getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList());
+        stages.setGuard(guard);
+        guard.runAction(() -> addNode(node, guard));
+    }
+
+    private void addNode(PhysicalNode node, OperatorGuard guard) {
         NodeOutput input = getInput(node);
         switch (node.operator()) {
             case PhysicalOperator.Over _,
@@ -164,7 +171,9 @@ final class GraphBuilder {
                     ? bindErrorListener(node, input, result.columns())
                     : ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()));
             SharedPrefixes.View shared = outputSharing.findView(input, result);
-            input.getScope().addConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared));
+            input.getScope()
+                    .addConsumer(guard.guardConsumer(
+                            new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
             return;
         }
         if (node.operator() instanceof PhysicalOperator.PaneAggregate pane && pane.owner() != null) {

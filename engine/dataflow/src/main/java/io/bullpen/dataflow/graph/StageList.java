@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 final class StageList {
     private final List<Stage> stages = new ArrayList<>();
     private final int taskCount;
+    private OperatorGuard guard = new OperatorGuard(List.of());
 
     StageList(int taskCount) {
         this.taskCount = taskCount;
@@ -31,13 +32,18 @@ final class StageList {
         return getStage(index).getExchanges();
     }
 
+    /** Sets the guard of the operators that are added next. */
+    void setGuard(OperatorGuard guard) {
+        this.guard = guard;
+    }
+
     /** Adds the {@code operator} that turns {@code input} into {@code output}. */
     void addOperator(NodeOutput input, Operator operator, NodeOutput output) {
         while (stages.size() <= output.getStageIndex()) {
             stages.add(new Stage(taskCount));
         }
-        input.getScope().addConsumer(operator);
-        stages.get(input.getStageIndex()).addListener(operator);
+        input.getScope().addConsumer(guard.guardConsumer(operator));
+        stages.get(input.getStageIndex()).addListener(guard.guardListener(operator));
         output.setSource(expression -> operator instanceof FilterOperator filter
                 ? filter.bindSelected(expression)
                 : operator.bindOutput((ColumnReference) expression));

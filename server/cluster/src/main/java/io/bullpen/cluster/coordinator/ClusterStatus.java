@@ -19,13 +19,14 @@ import java.util.stream.Stream;
  *
  * @param lastCompleteCounts by dataflow ID, {@link #listRowCounts} when all of its tasks last reported
  * @param logSilenceMillis the time since the log last answered this coordinator
+ * @param failuresByDataflow the cause for each dataflow whose generations fail repeatedly
  */
 public record ClusterStatus(
-        List<WorkerStatus> workers, Map<Integer, List<RowCounts>> lastCompleteCounts, long logSilenceMillis) {
+        List<WorkerStatus> workers, Map<Integer, List<RowCounts>> lastCompleteCounts, long logSilenceMillis, Map<Integer, String> failuresByDataflow) {
     private static final int LOG_OUTAGE_MILLIS = 3000;
 
     public ClusterStatus(List<WorkerStatus> workers) {
-        this(workers, Map.of(), 0);
+        this(workers, Map.of(), 0, Map.of());
     }
 
     /** Returns counts whose sum is what {@code dataflow} has committed, if {@code tasks} are all of its tasks. */
@@ -46,7 +47,11 @@ public record ClusterStatus(
     }
 
     ClusterStatus withLogSilence(long silenceMillis) {
-        return new ClusterStatus(workers, lastCompleteCounts, silenceMillis);
+        return new ClusterStatus(workers, lastCompleteCounts, silenceMillis, failuresByDataflow);
+    }
+
+    ClusterStatus withFailures(Map<Integer, String> failures) {
+        return new ClusterStatus(workers, lastCompleteCounts, logSilenceMillis, failures);
     }
 
     /** Takes the counts of a recovering dataflow from {@code previous}, so that its totals do not fall meanwhile. */
@@ -58,7 +63,7 @@ public record ClusterStatus(
                         isRunning(dataflow)
                                 ? listRowCounts(dataflow, listTasks(dataflow))
                                 : previous.lastCompleteCounts.getOrDefault(id, List.of())));
-        return new ClusterStatus(workers, counts, logSilenceMillis);
+        return new ClusterStatus(workers, counts, logSilenceMillis, failuresByDataflow);
     }
 
     /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */

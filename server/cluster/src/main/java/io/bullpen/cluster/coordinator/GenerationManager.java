@@ -5,274 +5,204 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
-import io.bullpen.catalog.PositionLog;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SlotChanges;
-import io.bullpen.catalog.StreamEntry;
-import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.data.QueryException;
-import io.bullpen.dataflow.task.TaskId;
-import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
-import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts a new generation of a dataflow when the running one has failed, or the usable workers have changed. */
+/**
+ * Takes each dataflow through its generation changes: a transaction proposes the generation, a {@link
+ * GenerationPreparer} fences its predecessor, and a second transaction activates it.
+ *
+ * <p>Dataflows change independently, and other transactions go on during a preparation. That is needed for progress: the
+ * open transaction of one failed dataflow blocks the position topic, and so every preparation, until it is fenced.
+ */
 final class GenerationManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(GenerationManager.class);
-    /** A new dataflow waits this long after its last new query, so that queries created together share one pass. */
-    private static final int START_DELAY_MILLIS = 1000;
 
-    /** It waits up to this long while more queries are being created. */
-    private static final int MAX_START_DELAY_MILLIS = 30_000;
-
-    /** The longest wait for a checkpoint before tasks are added. It exceeds the default checkpoint interval. */
-    private static final int CHECKPOINT_WAIT_MILLIS = 8000;
-
-    private final NodeEnvironment environment;
     private final Scope term;
-    private final CatalogWriter writer;
     private final Membership membership;
-    private final Map<Integer, Observation> observations = new HashMap<>();
-    private final Map<Integer, CheckpointWait> checkpointWaits = new HashMap<>();
+    private final GenerationPreparer preparer;
+    private final BiConsumer<String, NodeMessage> sender;
+    private final Runnable preparationListener;
+    private final SortedMap<Integer, ManagedDataflow> dataflows = new TreeMap<>();
     private CompletableFuture<?> lastCreation = CompletableFuture.allOf();
 
-    /** Since when a dataflow has been seen in some {@code state}. */
-    private record Observation(int state, long sinceMillis) {}
+    private record Removal(Predicate<Catalog> condition, CompletableFuture<Catalog> result) {}
 
-    /** A dataflow gets more tasks when it has a checkpoint after {@code checkpointNanos}. */
-    private record CheckpointWait(long checkpointNanos, long deadlineMillis) {}
-
-    /** A dataflow that needs a new generation. With an {@code error}, that generation has no tasks. */
-    private record Restart(DataflowEntry dataflow, @Nullable String error) {
-        Restart(DataflowEntry dataflow) {
-            this(dataflow, dataflow.error());
-        }
-    }
-
-    GenerationManager(NodeEnvironment environment, Scope term, CatalogWriter writer, Membership membership) {
-        this.environment = environment;
+    /** {@code preparationListener} runs when {@link #pollChanges} has an activation. */
+    GenerationManager(
+            Scope term,
+            Membership membership,
+            GenerationPreparer preparer,
+            BiConsumer<String, NodeMessage> sender,
+            Runnable preparationListener) {
         this.term = term;
-        this.writer = writer;
         this.membership = membership;
+        this.preparer = preparer;
+        this.sender = sender;
+        this.preparationListener = preparationListener;
     }
 
-    /**
-     * Starts the reassignments that are due, or returns null if there is none. They run together, because an open
-     * transaction of any failed dataflow blocks the position topic until its writer is fenced.
-     */
-    @Nullable
-    CompletableFuture<Catalog> startNextReassignment() {
-        Catalog catalog = writer.getCatalog();
-        observations.keySet().retainAll(catalog.dataflows().keySet());
-        checkpointWaits.keySet().retainAll(catalog.dataflows().keySet());
-        List<Restart> due = new ArrayList<>();
-        List<DataflowEntry> others = new ArrayList<>();
-        for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            Optional.ofNullable(inspectDataflow(catalog, dataflow))
-                    .ifPresentOrElse(due::add, () -> others.add(dataflow));
+    /** Returns the changes that are due. The caller records them as the transaction that follows {@code catalog}. */
+    List<CatalogChange> pollChanges(Catalog catalog) {
+        for (int id : List.copyOf(dataflows.keySet())) {
+            if (!catalog.dataflows().containsKey(id)) {
+                forgetDataflow(id, catalog);
+            }
         }
-        if (due.isEmpty()) {
-            return null;
-        }
-        others.stream()
-                .filter(dataflow -> !findFailures(dataflow).isEmpty())
-                .map(this::applyFailures)
-                .forEach(due::add);
-        return startGenerations(due, membership::listUsableSlots);
+        ClusterStatus status = membership.sampleStatus();
+        List<CatalogChange> changes = new ArrayList<>();
+        catalog.dataflows()
+                .forEach((id, dataflow) -> changes.addAll(getDataflow(id).pollChanges(catalog, dataflow, status)));
+        return changes;
     }
 
     void deferNewDataflows(CompletableFuture<?> creation) {
         lastCreation = creation;
     }
 
-    /** Fences the writers of a dataflow by a generation without tasks, then removes it. */
-    CompletableFuture<Catalog> removeDataflow(int dataflowId) {
-        DataflowEntry dataflow = writer.getCatalog().dataflows().get(dataflowId);
-        if (dataflow == null) {
-            return CompletableFuture.completedFuture(writer.getCatalog());
-        }
-        return startGenerations(List.of(new Restart(dataflow)), List::of)
-                .thenComposeAsync(
-                        catalog -> {
-                            DataflowEntry stopped =
-                                    Objects.requireNonNull(catalog.dataflows().get(dataflowId));
-                            StreamEntry stream =
-                                    catalog.getStream(dataflow.table()).withSideOutputsOf(stopped);
-                            return writer.appendChanges(List.of(stream, new CatalogChange.RemoveDataflow(dataflowId)));
-                        },
-                        term)
-                .thenCompose(catalog -> environment
-                        .log()
-                        .deleteTopic(environment.namespace().getCheckpointTopic(dataflowId))
-                        .thenApply(_ -> catalog));
+    /**
+     * Fences the writers of a dataflow and removes it, if {@code condition} is true until then. Completes {@code result}
+     * with the catalog in either case.
+     */
+    void requestRemoval(int dataflowId, Predicate<Catalog> condition, CompletableFuture<Catalog> result) {
+        getDataflow(dataflowId).removals.add(new Removal(condition, result));
     }
 
-    /** Returns null if the dataflow needs no new generation now. */
-    private @Nullable Restart inspectDataflow(Catalog catalog, DataflowEntry dataflow) {
-        Generation generation = dataflow.generation();
-        if (generation == null) {
-            int delayMillis = lastCreation.isDone() ? START_DELAY_MILLIS : MAX_START_DELAY_MILLIS;
-            boolean complete =
-                    hasLasted(dataflow, -catalog.listQueries(dataflow.id()).size(), delayMillis);
-            return complete && membership.isSettled() ? new Restart(dataflow) : null;
-        }
-        if (generation.tasks().stream().anyMatch(membership::isAwaited)) {
-            return null;
-        }
-        List<String> lostWorkers = generation.tasks().stream()
-                .filter(membership::isLost)
-                .map(Generation.TaskSlot::workerId)
-                .distinct()
-                .toList();
-        if (!generation.active() || !lostWorkers.isEmpty()) {
-            LOGGER.warn("Restarting dataflow {}; lost workers: {}", dataflow.id(), lostWorkers);
-            lostWorkers.forEach(membership::countFailure);
-            return new Restart(dataflow);
-        }
-        if (!findFailures(dataflow).isEmpty()) {
-            // The wait collects the reports of the other workers, and shows whether an unreachable one is alive.
-            return hasLasted(dataflow, generation.number(), membership.getConfirmationMillis())
-                    ? applyFailures(dataflow)
-                    : null;
-        }
-        Set<Generation.TaskSlot> expected =
-                new HashSet<>(dataflow.error() == null ? membership.listUsableSlots() : List.of());
-        boolean keepsAll = expected.containsAll(generation.tasks());
-        if (!membership.isSettled()
-                || (keepsAll && expected.size() == generation.tasks().size())) {
-            checkpointWaits.remove(dataflow.id());
-            return null;
-        }
-        boolean onlyAdds = !generation.tasks().isEmpty() && keepsAll;
-        return onlyAdds && isAwaitingCheckpoint(dataflow, generation) ? null : new Restart(dataflow);
+    /** Returns the cause for each dataflow that fails repeatedly, by its ID. */
+    Map<Integer, String> describeFailures() {
+        Map<Integer, String> causes = new TreeMap<>();
+        dataflows.forEach(
+                (id, dataflow) -> dataflow.backoff.describeFailures().ifPresent(cause -> causes.put(id, cause)));
+        return causes;
     }
 
-    /** Output stalls while a new generation replays from the last checkpoint, which is least right after one. */
-    private boolean isAwaitingCheckpoint(DataflowEntry dataflow, Generation generation) {
-        ClusterStatus status = membership.sampleStatus();
-        long checkpointNanos = status.findCheckpoint(dataflow).timeNanos();
-        CheckpointWait wait = checkpointWaits.computeIfAbsent(dataflow.id(), id -> {
-            environment.sendMessage(
-                    generation.tasks().getFirst().address(),
-                    new NodeMessage.CheckpointRequest(new TaskId(id, generation.number(), 0)));
-            return new CheckpointWait(checkpointNanos, term.getElapsedMillis() + CHECKPOINT_WAIT_MILLIS);
-        });
-        return checkpointNanos == wait.checkpointNanos()
-                && status.findCommittedNanos(dataflow) > checkpointNanos
-                && term.getElapsedMillis() < wait.deadlineMillis();
+    /** A dataflow that has left the catalog by a merge keeps its storage, because the primary loads its checkpoint. */
+    private void forgetDataflow(int id, Catalog catalog) {
+        ManagedDataflow dataflow = Objects.requireNonNull(dataflows.remove(id));
+        Runnable complete =
+                () -> dataflow.removals.forEach(removal -> removal.result().complete(catalog));
+        term.whenDone(
+                dataflow.removed ? preparer.deleteStorage(id) : CompletableFuture.allOf(),
+                _ -> complete.run(),
+                _ -> complete.run());
     }
 
-    private SortedMap<String, NodeMessage.GenerationFailure> findFailures(DataflowEntry dataflow) {
-        Generation generation = dataflow.generation();
-        return generation == null ? new TreeMap<>() : membership.findFailures(dataflow.id(), generation.number());
+    private ManagedDataflow getDataflow(int id) {
+        return dataflows.computeIfAbsent(id, _ -> new ManagedDataflow());
     }
 
-    private Restart applyFailures(DataflowEntry dataflow) {
-        SortedMap<String, NodeMessage.GenerationFailure> failures = findFailures(dataflow);
-        LOGGER.warn("Dataflow {} failed: {}", dataflow.id(), failures);
-        for (NodeMessage.GenerationFailure failure : failures.values()) {
-            if (failure.permanent()) {
-                return new Restart(dataflow, failure.message());
+    private final class ManagedDataflow {
+        final List<Removal> removals = new ArrayList<>();
+        final RestartBackoff backoff = new RestartBackoff();
+        boolean removed;
+        private final RestartPolicy policy = new RestartPolicy(term, membership, sender, backoff);
+        private List<NodeMessage.GenerationFailure> queryFailures = List.of();
+        private int preparedNumber;
+        private GenerationPreparer.@Nullable Preparation preparation;
+
+        List<CatalogChange> pollChanges(Catalog catalog, DataflowEntry dataflow, ClusterStatus status) {
+            for (Removal removal : List.copyOf(removals)) {
+                if (!removal.condition().test(catalog)) {
+                    removals.remove(removal);
+                    removal.result().complete(catalog);
+                }
             }
-        }
-        String workerId = membership.findMostInvolved(failures);
-        if (membership.hasBrokenLink(failures)) {
-            membership.countLinkFailure(workerId);
-        } else {
-            membership.countFailure(workerId);
-        }
-        return new Restart(dataflow);
-    }
-
-    private boolean hasLasted(DataflowEntry dataflow, int state, int durationMillis) {
-        Observation observation = observations.merge(
-                dataflow.id(),
-                new Observation(state, term.getElapsedMillis()),
-                (old, current) -> old.state() == state ? old : current);
-        return term.getElapsedMillis() - observation.sinceMillis() > durationMillis;
-    }
-
-    /** Performs the four steps of a generation change. A new leader that finds an inactive generation repeats all. */
-    private CompletableFuture<Catalog> startGenerations(
-            List<Restart> restarts, Supplier<List<Generation.TaskSlot>> slots) {
-        List<CatalogChange> proposals = new ArrayList<>();
-        for (Restart restart : restarts) {
-            int dataflowId = restart.dataflow().id();
-            proposals.add(new DataflowChange.ProposeGeneration().forDataflow(dataflowId));
-            if (restart.error() != null) {
-                proposals.add(new DataflowChange.SetError(restart.error()).forDataflow(dataflowId));
+            Generation generation = dataflow.generation();
+            if (generation != null && !generation.active()) {
+                return pollActivation(catalog, dataflow, generation);
             }
+            if (!removals.isEmpty()) {
+                return proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
+            }
+            if (generation == null) {
+                return policy.isStartDue(catalog.listQueries(dataflow.id()).size(), !lastCreation.isDone())
+                        ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED)
+                        : List.of();
+            }
+            return policy.inspectGeneration(dataflow, generation, status)
+                    .map(restart -> proposeGeneration(dataflow, restart))
+                    .orElse(List.of());
         }
-        return writer.appendChanges(proposals)
-                .thenCompose(_ -> CompletableFuture.allOf(restarts.stream()
-                        .map(Restart::dataflow)
-                        .map(this::fencePredecessor)
-                        .toArray(CompletableFuture<?>[]::new)))
-                .thenCompose(_ -> Futures.collectAll(restarts.stream()
-                        .map(restart ->
-                                prepareActivation(restart.dataflow(), restart.error() == null ? slots : List::of))
-                        .toList()))
-                .thenComposeAsync(
-                        changes -> writer.appendChanges(
-                                changes.stream().flatMap(List::stream).toList()),
-                        term);
-    }
 
-    private CompletableFuture<Void> fencePredecessor(DataflowEntry dataflow) {
-        Generation next = dataflow.proposeGeneration();
-        LogService log = environment.log();
-        return next.tasks().isEmpty()
-                ? SystemTopics.createCheckpointTopic(log, environment.namespace(), dataflow.id())
-                : new GenerationWriters(log, environment.namespace()).fenceWriters(writer.getCatalog(), dataflow);
-    }
-
-    private CompletableFuture<List<CatalogChange>> prepareActivation(
-            DataflowEntry dataflow, Supplier<List<Generation.TaskSlot>> slots) {
-        Generation next = dataflow.proposeGeneration();
-        List<QueryEntry> queries = writer.getCatalog().listQueries(dataflow.id());
-        return PositionLog.readRecovery(environment.log(), environment.namespace(), dataflow.id(), next, queries)
-                .thenApplyAsync(
-                        recovery -> {
-                            List<Generation.TaskSlot> tasks = slots.get();
-                            LOGGER.info(
-                                    "Activating generation {} of dataflow {} with {} tasks",
-                                    next.number(),
-                                    dataflow.id(),
-                                    tasks.size());
-                            SlotChanges changes = SlotChanges.computeChanges(
-                                    writer.getCatalog().listAssignedSlots(), tasks);
-                            return List.of(new DataflowChange.ActivateGeneration(changes, recovery)
-                                    .forDataflow(dataflow.id()));
-                        },
-                        term)
-                .exceptionallyCompose(failure -> stopIfUnreadable(dataflow, next, Scope.unwrapFailure(failure)));
-    }
-
-    /** A position record that cannot be read stops its dataflow, because every leader would fail on it again. */
-    private static CompletableFuture<List<CatalogChange>> stopIfUnreadable(
-            DataflowEntry dataflow, Generation next, Throwable failure) {
-        if (!(failure instanceof QueryException)) {
-            return CompletableFuture.failedFuture(failure);
+        private List<CatalogChange> proposeGeneration(DataflowEntry dataflow, RestartPolicy.Restart restart) {
+            queryFailures = restart.queryFailures();
+            return addError(dataflow, new DataflowChange.ProposeGeneration(), restart.error());
         }
-        LOGGER.error("Stopping dataflow {}: {}", dataflow.id(), failure.getMessage());
-        return CompletableFuture.completedFuture(List.of(
-                new DataflowChange.ActivateGeneration(SlotChanges.NO_TASKS, next.recovery()).forDataflow(dataflow.id()),
-                new DataflowChange.SetError(String.valueOf(failure.getMessage())).forDataflow(dataflow.id())));
+
+        /** A new leader that finds an inactive generation prepares it again. */
+        private List<CatalogChange> pollActivation(Catalog catalog, DataflowEntry dataflow, Generation generation) {
+            if (preparedNumber != generation.number()) {
+                preparedNumber = generation.number();
+                preparation = null;
+                term.whenDone(preparer.prepareGeneration(catalog, dataflow, queryFailures), result -> {
+                    if (preparedNumber == generation.number()) {
+                        preparation = result;
+                        preparationListener.run();
+                    }
+                });
+            }
+            GenerationPreparer.Preparation prepared = preparation;
+            if (prepared == null) {
+                return List.of();
+            }
+            if (!removals.isEmpty()) {
+                removed = true;
+                DataflowEntry stopped = dataflow.withGeneration(
+                        new Generation(generation.number(), true, List.of(), prepared.recovery()));
+                return List.of(
+                        catalog.getStream(dataflow.table()).withSideOutputsOf(stopped),
+                        new CatalogChange.RemoveDataflow(dataflow.id()));
+            }
+            return generation.tasks().stream().anyMatch(membership::isAwaited)
+                    ? List.of()
+                    : activateGeneration(catalog, dataflow, prepared);
+        }
+
+        /** During a backoff the generation has no tasks, so the failed writers are fenced and statements need no hold. */
+        private List<CatalogChange> activateGeneration(
+                Catalog catalog, DataflowEntry dataflow, GenerationPreparer.Preparation prepared) {
+            List<CatalogChange> changes =
+                    new ArrayList<>(prepared.queryChanges().apply(catalog));
+            if (!changes.isEmpty()) {
+                backoff.reset();
+            }
+            boolean runs = dataflow.error() == null
+                    && prepared.error() == null
+                    && backoff.allowsStart(term.getElapsedMillis());
+            List<Generation.TaskSlot> tasks = runs ? membership.listUsableSlots() : List.of();
+            if (!tasks.isEmpty()) {
+                backoff.onStart(term.getElapsedMillis());
+            }
+            LOGGER.info(
+                    "Activating generation {} of dataflow {} with {} tasks",
+                    preparedNumber,
+                    dataflow.id(),
+                    tasks.size());
+            SlotChanges slots = SlotChanges.computeChanges(catalog.listAssignedSlots(), tasks);
+            changes.addAll(addError(
+                    dataflow, new DataflowChange.ActivateGeneration(slots, prepared.recovery()), prepared.error()));
+            return changes;
+        }
+
+        private static List<CatalogChange> addError(
+                DataflowEntry dataflow, DataflowChange change, @Nullable String error) {
+            return Stream.concat(Stream.of(change), Stream.ofNullable(error).map(DataflowChange.SetError::new))
+                    .map(each -> each.forDataflow(dataflow.id()))
+                    .toList();
+        }
     }
 }

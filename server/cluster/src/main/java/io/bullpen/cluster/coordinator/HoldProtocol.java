@@ -3,17 +3,19 @@ package io.bullpen.cluster.coordinator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
-import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.task.TaskId;
-import io.bullpen.environment.Scope;
+import io.bullpen.environment.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,9 @@ final class HoldProtocol {
     private static final int MAX_SEND_COUNT = 10;
     private static final int MAX_LAGGING_SEND_COUNT = 50;
 
-    private final NodeEnvironment environment;
-    private final Scope term;
+    private final String replyAddress;
+    private final BiConsumer<String, NodeMessage> sender;
+    private final LongPredicate hasWorkerBehind;
     private final long catalogVersion;
     private final boolean includeReaders;
     private final @Nullable Consumer<NodeMessage.HoldReply> replyListener;
@@ -34,19 +37,28 @@ final class HoldProtocol {
     private final CompletableFuture<OptionalLong> result = new CompletableFuture<>();
     private long earliestCutNanos = Long.MIN_VALUE;
 
-    /** Requires {@link #canHold}. */
-    HoldProtocol(NodeEnvironment environment, Scope term, Catalog catalog, ClusterControl.Hold hold) {
-        this.environment = environment;
-        this.term = term;
+    /**
+     * Requires {@link #canHold}.
+     *
+     * @param sender takes the address of a worker and a message
+     * @param hasWorkerBehind tells whether a worker has yet to see a catalog version
+     */
+    HoldProtocol(
+            Catalog catalog,
+            ClusterControl.Hold hold,
+            String replyAddress,
+            BiConsumer<String, NodeMessage> sender,
+            LongPredicate hasWorkerBehind) {
+        this.replyAddress = replyAddress;
+        this.sender = sender;
+        this.hasWorkerBehind = hasWorkerBehind;
         catalogVersion = catalog.version();
         includeReaders = hold instanceof ClusterControl.Hold.Readers;
         replyListener = hold instanceof ClusterControl.Hold.Readers readers ? readers.replyListener() : null;
         listGenerations(catalog, hold).forEach((dataflowId, generation) -> {
             // During a replay the sequencer is behind output that is already committed.
-            earliestCutNanos = Math.max(earliestCutNanos, generation.recovery().computeEarliestCutNanos());
-            // The source of a merge may have committed its output up to the merge before the primary arrives there.
-            catalog.listMerges(dataflowId)
-                    .forEach(merge -> earliestCutNanos = Math.max(earliestCutNanos, merge.timeNanos()));
+            DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(dataflowId));
+            earliestCutNanos = Math.max(earliestCutNanos, dataflow.computeEarliestCutNanos());
             int heldCount = includeReaders
                     ? generation.tasks().size()
                     : Math.min(1, generation.tasks().size());
@@ -67,8 +79,8 @@ final class HoldProtocol {
      * Returns the earliest time for a cut, or nothing if a task does not answer in time. The timeout is longer while a
      * worker has yet to see this version, because a retry would make it wait for the next one.
      */
-    CompletableFuture<OptionalLong> requestHold(Membership membership) {
-        sendRequests(membership, 1);
+    CompletableFuture<OptionalLong> requestHold(Scheduler scheduler) {
+        sendRequests(scheduler, 1);
         return result;
     }
 
@@ -82,18 +94,18 @@ final class HoldProtocol {
         }
     }
 
-    private void sendRequests(Membership membership, int sendCount) {
+    private void sendRequests(Scheduler scheduler, int sendCount) {
         completeIfHeld();
-        if (sendCount > (membership.hasWorkerBehind(catalogVersion) ? MAX_LAGGING_SEND_COUNT : MAX_SEND_COUNT)) {
+        if (sendCount > (hasWorkerBehind.test(catalogVersion) ? MAX_LAGGING_SEND_COUNT : MAX_SEND_COUNT)) {
             result.complete(OptionalLong.empty());
         }
         if (result.isDone()) {
             return;
         }
-        String replyAddress = environment.transport().getAddress();
-        awaitedAddresses.forEach((task, address) -> environment.sendMessage(
+
+        awaitedAddresses.forEach((task, address) -> sender.accept(
                 address, new NodeMessage.HoldRequest(task, catalogVersion, includeReaders, replyAddress)));
-        term.schedule(RESEND_MILLIS, () -> sendRequests(membership, sendCount + 1));
+        scheduler.schedule(RESEND_MILLIS, () -> sendRequests(scheduler, sendCount + 1));
     }
 
     private void completeIfHeld() {

@@ -39,7 +39,8 @@ final class QueryCollector {
             // The newest goes first, so that no dataflow remains that relies on the side outputs of a removed one.
             DataflowEntry newest = unused.getLast();
             return control.removeDataflow(
-                    newest.id(), latest -> listUnusedDataflows(latest).contains(newest));
+                    newest.id(),
+                    latest -> listUnusedDataflows(latest).stream().anyMatch(dataflow -> dataflow.id() == newest.id()));
         }
         return listRemovals(control.getCatalog()).isEmpty()
                 ? CompletableFuture.allOf()

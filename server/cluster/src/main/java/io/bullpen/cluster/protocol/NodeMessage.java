@@ -7,6 +7,8 @@ import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.statistics.SampleReport;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A message between nodes. */
 public sealed interface NodeMessage {
@@ -56,7 +58,41 @@ public sealed interface NodeMessage {
     /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */
     record WorkerIdentity(String id, long incarnation, String address, int threadCount) {}
 
-    /** Why a generation stopped on a worker, and which of its peers the worker could not reach. */
+    /**
+     * Why a generation stopped on a worker, and which of its peers the worker could not reach.
+     *
+     * @param topic the topic that is missing or has refused a request, if that is the cause
+     * @param queryIds the queries whose operator has failed, if that is the cause
+     */
     record GenerationFailure(
-            int dataflowId, int generation, String message, boolean permanent, List<String> unreachableAddresses) {}
+            int dataflowId,
+            int generation,
+            String message,
+            boolean permanent,
+            List<String> unreachableAddresses,
+            @Nullable String topic,
+            List<Integer> queryIds) {
+        public GenerationFailure(
+                int dataflowId, int generation, String message, boolean permanent, List<String> unreachableAddresses) {
+            this(dataflowId, generation, message, permanent, unreachableAddresses, null, List.of());
+        }
+
+        /** Returns true if the generation would have failed on any other worker too. */
+        public boolean isIndependentOfWorker() {
+            return permanent || topic != null || !queryIds.isEmpty();
+        }
+
+        /** Returns one report for this failure and a {@code later} one of the same generation on the same worker. */
+        public GenerationFailure combine(GenerationFailure later) {
+            if (permanent || (isIndependentOfWorker() && !later.permanent)) {
+                return this;
+            }
+            List<String> addresses = Stream.concat(unreachableAddresses.stream(), later.unreachableAddresses.stream())
+                    .distinct()
+                    .sorted()
+                    .toList();
+            return new GenerationFailure(
+                    dataflowId, generation, later.message, later.permanent, addresses, later.topic, later.queryIds);
+        }
+    }
 }

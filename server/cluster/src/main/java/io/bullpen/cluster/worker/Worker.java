@@ -10,6 +10,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
+import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.task.PlanCache;
 import io.bullpen.dataflow.task.Task;
 import io.bullpen.dataflow.task.TaskHost;
@@ -31,7 +32,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -198,27 +198,25 @@ public final class Worker implements AutoCloseable {
             if (task.getGeneration().tasks().stream()
                     .anyMatch(slot -> slot.address().equals(address))) {
                 task.stop();
-                recordFailure(id, "the link to " + address + " failed", /* permanent= */ false, List.of(address));
+                recordFailure(
+                        id,
+                        new NodeMessage.GenerationFailure(
+                                id.dataflowId(),
+                                id.generation(),
+                                "the link to " + address + " failed",
+                                /* permanent= */ false,
+                                List.of(address)));
             }
         });
     }
 
-    private void recordFailure(TaskId task, String message, boolean permanent, List<String> unreachable) {
+    private void recordFailure(TaskId task, NodeMessage.GenerationFailure failure) {
         if (!tasks.containsKey(task)) {
             return;
         }
-        NodeMessage.GenerationFailure first = failuresByDataflow.get(task.dataflowId());
-        Set<String> addresses = new TreeSet<>(unreachable);
-        if (first != null) {
-            addresses.addAll(first.unreachableAddresses());
-        }
-        if (first == null || !first.permanent()) {
-            failuresByDataflow.put(
-                    task.dataflowId(),
-                    new NodeMessage.GenerationFailure(
-                            task.dataflowId(), task.generation(), message, permanent, List.copyOf(addresses)));
-        }
-        if (first == null) {
+        boolean first = !failuresByDataflow.containsKey(task.dataflowId());
+        failuresByDataflow.merge(task.dataflowId(), failure, NodeMessage.GenerationFailure::combine);
+        if (first) {
             sendHeartbeat();
         }
     }
@@ -319,8 +317,16 @@ public final class Worker implements AutoCloseable {
             } else {
                 LOGGER.error("Stopped {}", task, failure);
             }
-            String message = permanent ? String.valueOf(failure.getMessage()) : failure.toString();
-            scope.execute(() -> recordFailure(task, message, permanent, List.of()));
+            boolean explained = permanent || failure instanceof LogException || failure instanceof OperatorException;
+            var report = new NodeMessage.GenerationFailure(
+                    task.dataflowId(),
+                    task.generation(),
+                    explained ? String.valueOf(failure.getMessage()) : failure.toString(),
+                    permanent,
+                    List.of(),
+                    failure instanceof LogException logFailure ? logFailure.getTopic() : null,
+                    failure instanceof OperatorException operatorFailure ? operatorFailure.getQueryIds() : List.of());
+            scope.execute(() -> recordFailure(task, report));
         }
     }
 }

@@ -26,6 +26,7 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, C
         RECOVERING,
         RUNNING,
         STALLED,
+        FAILING,
         FAILED
     }
 
@@ -41,6 +42,9 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, C
         if (status.explainLogOutage().isPresent()) {
             return State.STALLED;
         }
+if (status.failuresByDataflow().containsKey(dataflow.id())) {
+ return State.FAILING;
+}
         if (!hasAllReports()) {
             return generation == null || generation.number() <= 1 ? State.STARTING : State.RECOVERING;
         }
@@ -56,6 +60,7 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, C
                 status.explainLogOutage()
                         .or(new StallDiagnosis(this)::explainStall)
                         .orElseThrow();
+            case FAILING -> status.failuresByDataflow().get(dataflow.id());
             case FAILED ->
                 "%s; to continue with empty state and keep the published results, run ALTER TABLE \"%s\" RESUME AFTER GAP"
                         .formatted(dataflow.error(), dataflow.table());

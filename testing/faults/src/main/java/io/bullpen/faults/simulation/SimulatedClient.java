@@ -184,10 +184,12 @@ final class SimulatedClient {
         CompletableFuture<?> drop = cluster.executeStatement("DROP QUERY " + name);
         expectAnswer(drop, () -> {
             droppedQueries.add(name);
-            List<QueryEntry> versions = ((Catalog) drop.join())
-                    .queries().values().stream()
-                            .filter(entry -> entry.query().name().equals(name))
-                            .toList();
+            Catalog catalog = (Catalog) drop.join();
+            // A version can take its start points from its dataflow, which may be gone when the version is restored.
+            List<QueryEntry> versions = catalog.queries().values().stream()
+                    .filter(entry -> entry.query().name().equals(name))
+                    .map(entry -> entry.withDataflow(entry.dataflowId(), catalog.listStartPoints(entry)))
+                    .toList();
             // The history of a reference table is not kept for removed queries.
             if (versions.stream().noneMatch(entry -> CatalogLookup.readsTable(entry, "names"))) {
                 droppedVersions.addAll(versions);

@@ -20,6 +20,7 @@ import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,14 @@ abstract class ClusterFixture {
                 DataflowProgress.of(
                         CatalogLookup.getDataflow(getCatalog(), entry),
                         cluster.findLeader().orElseThrow().getStatus()));
+    }
+
+    /** Requires that {@code query} runs, and has committed its results up to 2 s ago. */
+    void assertOutputIsCurrent(String query) {
+        assertThat(getProgress(query).formatState()).isEqualTo("running");
+        assertThat(Duration.ofMillis(simulator.getEpochMillis())
+                        .minusNanos(getProgress(query).progress().getCommittedNanos()))
+                .isLessThan(Duration.ofSeconds(2));
     }
 
     int countRecords(String topic) {

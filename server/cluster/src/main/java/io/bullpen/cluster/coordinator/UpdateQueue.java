@@ -1,0 +1,130 @@
+package io.bullpen.cluster.coordinator;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the leader's transactions, one at a time. An update waits for its hold and for its changes, and only then is
+ * appended. A generation change interrupts both waits, after which the update begins again, so it delays no recovery.
+ */
+final class UpdateQueue {
+    private static final int UPDATE_TIMEOUT_MILLIS = 60_000;
+
+    private final Scope term;
+    private final CatalogWriter writer;
+    private final Function<Catalog, List<CatalogChange>> generationChanges;
+    private final BiFunction<Catalog, ClusterControl.Hold, HoldProtocol> holdFactory;
+    private final List<Request> requests = new ArrayList<>();
+    private @Nullable Attempt attempt;
+    private boolean appending;
+
+    private record Request(
+            ClusterControl.Hold hold,
+            ClusterControl.Update update,
+            long deadlineMillis,
+            CompletableFuture<Catalog> result) {}
+
+    /** Closing {@code scope} discards the replies and the changes that are still to come. */
+    private record Attempt(Scope scope, HoldProtocol hold) {}
+
+    UpdateQueue(
+            Scope term,
+            CatalogWriter writer,
+            Function<Catalog, List<CatalogChange>> generationChanges,
+            BiFunction<Catalog, ClusterControl.Hold, HoldProtocol> holdFactory) {
+        this.term = term;
+        this.writer = writer;
+        this.generationChanges = generationChanges;
+        this.holdFactory = holdFactory;
+    }
+
+    void addUpdate(ClusterControl.Hold hold, ClusterControl.Update update, CompletableFuture<Catalog> result) {
+        requests.add(new Request(hold, update, term.getElapsedMillis() + UPDATE_TIMEOUT_MILLIS, result));
+        term.execute(this::startNext);
+    }
+
+    void onHoldReply(NodeMessage.HoldReply reply) {
+        if (attempt != null) {
+            attempt.hold().onReply(reply);
+        }
+    }
+
+    /** Appends the generation changes that are due, or else starts the first update whose dataflows can be held. */
+    void startNext() {
+        if (appending) {
+            return;
+        }
+        Catalog catalog = writer.getCatalog();
+        List<CatalogChange> due = generationChanges.apply(catalog);
+        if (!due.isEmpty()) {
+            appendChanges(due, _ -> {});
+        } else if (attempt == null) {
+            requests.stream()
+                    .filter(request -> HoldProtocol.canHold(catalog, request.hold()))
+                    .findFirst()
+                    .ifPresent(request -> startAttempt(catalog, request));
+        }
+    }
+
+    private void startAttempt(Catalog catalog, Request request) {
+        Scope scope = new Scope(term, failure -> {
+            requests.remove(request);
+            request.result().completeExceptionally(failure);
+            releaseHold(request);
+        });
+        HoldProtocol hold = holdFactory.apply(catalog, request.hold());
+        attempt = new Attempt(scope, hold);
+        scope.whenDone(hold.requestHold(scope), cutNanos -> {
+            if (cutNanos.isPresent()) {
+                scope.whenDone(request.update().computeChanges(catalog, cutNanos.getAsLong()), changes -> {
+                    requests.remove(request);
+                    appendChanges(changes, request.result()::complete);
+                });
+            } else if (term.getElapsedMillis() < request.deadlineMillis()) {
+                // Updates of other dataflows go first.
+                requests.remove(request);
+                requests.add(request);
+                releaseHold(request);
+            } else {
+                scope.fail(new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the workers did not answer, so nothing was changed; see SHOW WORKERS"));
+            }
+        });
+    }
+
+    private void releaseHold(Request request) {
+        if (request.hold() instanceof ClusterControl.Hold.Nothing) {
+            attempt = null;
+            startNext();
+        } else {
+            appendChanges(List.of(), _ -> {});
+        }
+    }
+
+    /** Any transaction ends the hold of the current attempt. */
+    private void appendChanges(List<CatalogChange> changes, Consumer<Catalog> listener) {
+        CompletableFuture<Catalog> appended = writer.appendChanges(changes);
+        appending = true;
+        if (attempt != null) {
+            attempt.scope().close();
+            attempt = null;
+        }
+        term.whenDone(appended, catalog -> {
+            appending = false;
+            listener.accept(catalog);
+            startNext();
+        });
+    }
+}

@@ -1,0 +1,97 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.coordinator.Coordinator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The table {@code other} reads the same topic as {@code events}, in a dataflow of its own. */
+class RecoveryTest extends ClusterFixture {
+    @BeforeEach
+    void startTwoDataflows() {
+        startCluster("off");
+        cluster.startWorker("second", 1);
+        execute("""
+                CREATE TABLE other (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
+                WITH ('topic' = 'events', 'format' = 'json')""");
+        execute("CREATE QUERY names AS SELECT name FROM other");
+        runFeed(5000);
+    }
+
+    /** The simulated log aborts the killed worker's transaction after 15 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void fencesAFailedWriterWhileTheRemovalOfADataflowWaitsForIt(int removedId) {
+        int remainingId = 6 - removedId;
+        DataflowEntry remaining = getCatalog().dataflows().get(remainingId);
+        cluster.getProcess("second").pause(60_000);
+        int task = remaining.generation().tasks().stream()
+                .map(Generation.TaskSlot::workerId)
+                .toList()
+                .indexOf("second");
+        log.openTransaction(
+                Namespace.DEFAULT.getOutputWriterId(
+                        remainingId, remaining.generation().number(), task),
+                Namespace.DEFAULT.getPositionPartition());
+
+        CompletableFuture<?> removal = getLeader().removeDataflow(removedId, _ -> true);
+        runFeed(5000);
+
+        assertThat(removal).isCompleted();
+        assertThat(getCatalog().dataflows()).containsOnlyKeys(remainingId);
+        assertOutputIsCurrent(
+                getCatalog().listQueries(remainingId).getFirst().query().name());
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void recoversWhileAStatementWaitsForItsChanges() {
+        CompletableFuture<List<CatalogChange>> changes = new CompletableFuture<>();
+        CompletableFuture<?> statement =
+                getLeader().updateCatalog(new ClusterControl.Hold.Nothing(), (_, _) -> changes);
+        cluster.getProcess("second").kill();
+        runFeed(5000);
+
+        assertOutputIsCurrent("totals");
+        assertOutputIsCurrent("names");
+        changes.complete(List.of());
+        simulator.awaitResult(statement);
+    }
+
+    @Test
+    void backsOffAndNamesTheCauseOfRepeatedFailures() {
+        log.deleteTopic("bullpen.late.events");
+        appendEvent(0, 5000);
+        int unrelatedGeneration = getGenerationNumber("names");
+        runFeed(70_000);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("failing");
+        assertThat(getProgress("totals").explainState()).contains("times in a row", "bullpen.late.events");
+        assertThat(getGenerationNumber("totals")).isLessThan(18);
+        assertThat(getGenerationNumber("names")).isEqualTo(unrelatedGeneration);
+        assertOutputIsCurrent("names");
+
+        log.ensureTopic("bullpen.late.events", 1);
+        runFeed(40_000);
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    private Coordinator getLeader() {
+        return cluster.findLeader().orElseThrow();
+    }
+
+    private int getGenerationNumber(String query) {
+        return getProgress(query).progress().dataflow().generation().number();
+    }
+}
