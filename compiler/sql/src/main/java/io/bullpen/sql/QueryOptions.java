@@ -110,11 +110,16 @@ public record QueryOptions(
     }
 
     private static @Nullable Long findRetentionMillis(OptionList options) {
-        if (options.hasValue("retention", "unlimited")) {
+        return options.findValue(
+                "retention", QueryOptions::tryParseRetentionMillis, "'unlimited' or a positive duration such as '7 d'");
+    }
+
+    /** Returns the value of the option {@code 'retention'}, which is -1 for {@code 'unlimited'}. */
+    public static @Nullable Long tryParseRetentionMillis(String text) {
+        if (text.equalsIgnoreCase("unlimited")) {
             return -1L;
         }
-        Long nanos = options.findValue(
-                "retention", Intervals::tryParsePositiveDuration, "'unlimited' or a positive duration such as '7 d'");
+        Long nanos = Intervals.tryParsePositiveDuration(text);
         return nanos == null ? null : Math.ceilDiv(nanos, 1_000_000L);
     }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextId an ID that no query or dataflow has had
  * @param queries by ID, including dropped queries, which have an end time
  * @param gaps oldest first
+ * @param failures oldest first, for as long as their queries are in the catalog
  */
 public record Catalog(
         @Stored("version") long version,
@@ -35,7 +36,8 @@ public record Catalog(
         @Stored("queries") SortedMap<Integer, QueryEntry> queries,
         @Stored("dataflows") SortedMap<Integer, DataflowEntry> dataflows,
         @Stored("plans") SortedMap<Integer, PlanEntry> plans,
-        @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps) {
+        @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps,
+        @Stored(value = "failures", defaultJson = "[]") List<QueryFailure> failures) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,
@@ -46,6 +48,7 @@ public record Catalog(
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
+            List.of(),
             List.of());
 
     public Catalog {
@@ -68,6 +71,7 @@ public record Catalog(
         SortedMap<Integer, DataflowEntry> newDataflows = new TreeMap<>(dataflows);
         SortedMap<Integer, PlanEntry> newPlans = new TreeMap<>(plans);
         List<SourceGap> newGaps = new ArrayList<>(gaps);
+        List<QueryFailure> newFailures = new ArrayList<>(failures);
         for (CatalogChange change : changes) {
             switch (change) {
                 case LeaderEntry entry -> newLeader = entry;
@@ -84,6 +88,7 @@ public record Catalog(
                     newNextId = Math.max(newNextId, entry.id() + 1);
                 }
                 case SourceGap gap -> newGaps.add(gap);
+                case QueryFailure failure -> newFailures.add(failure);
                 case PlanEntry entry -> newPlans.put(entry.dataflowId(), entry);
                 case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
@@ -123,6 +128,8 @@ public record Catalog(
                 }
             }
         }
+        newFailures.removeIf(failure ->
+                newQueries.values().stream().noneMatch(query -> query.topic().equals(failure.topic())));
         return new Catalog(
                 version + 1,
                 newNextId,
@@ -133,7 +140,8 @@ public record Catalog(
                 newQueries,
                 newDataflows,
                 newPlans,
-                List.copyOf(newGaps));
+                List.copyOf(newGaps),
+                List.copyOf(newFailures));
     }
 
     public Optional<UserEntry> findUser(String name) {
@@ -142,6 +150,16 @@ public record Catalog(
 
     public List<SourceGap> listGaps(String table) {
         return gaps.stream().filter(gap -> gap.table().equals(table)).toList();
+    }
+
+    /** Returns the last failure of the query that writes {@code topic}, which may have resumed since. */
+    public Optional<QueryFailure> findFailure(String topic) {
+        for (int index = failures.size() - 1; index >= 0; index--) {
+            if (failures.get(index).topic().equals(topic)) {
+                return Optional.of(failures.get(index));
+            }
+        }
+        return Optional.empty();
     }
 
     public PlanEntry getPlan(int dataflowId) {

@@ -14,6 +14,7 @@ public sealed interface CatalogChange
                 PlanEntry,
                 UserEntry,
                 SourceGap,
+                QueryFailure,
                 CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.AddArrivalBounds,

@@ -82,9 +82,7 @@ public record QueryEntry(
         if (cutNanos <= getEntryNanos()) {
             return new CatalogChange.RemoveQuery(query.id());
         }
-        return cutNanos > endNanos
-                ? retire()
-                : withEnd(cutNanos, null).withState(query, transfer.withSavedAtEnd(false));
+        return cutNanos > endNanos ? retire() : withEnd(cutNanos, null).withStateSavedAtEnd(false);
     }
 
     /** Returns this version as one that is not current. Unless it has an end, the coordinator records one later. */
@@ -92,8 +90,8 @@ public record QueryEntry(
         return withEnd(Math.min(endNanos, PENDING_END), null);
     }
 
-    public QueryEntry withStateSavedAtEnd() {
-        return withState(query, transfer.withSavedAtEnd(true));
+    public QueryEntry withStateSavedAtEnd(boolean saved) {
+        return withState(query, transfer.withSavedAtEnd(saved));
     }
 
     public QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {

@@ -137,7 +137,7 @@ final class ClusterMetrics {
                 addGauge(
                         "query_state",
                         "1 for the state that SHOW QUERIES lists.",
-                        queryLabels.add("state", new QueryProgress(entry, progress).formatState()),
+                        queryLabels.add("state", new QueryProgress(catalog, entry, progress).formatState()),
                         1);
                 addGauge(
                         "query_suspended",

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Addresses the output of a stage, and drops the encoded rows that an earlier generation committed. */
@@ -49,9 +51,11 @@ final class OutputRouter {
         Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
         for (TaskGraph.OutputChunk chunk : chunks) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
+            Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
             // No step spans a committed position or an output start, so a step is written whole or not at all.
             if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))
-                    && end.isAbove(Position.atTime(entry.outputStartNanos()))) {
+                    && end.isAbove(Position.atTime(entry.outputStartNanos()))
+                    && (failure.isEmpty() || end.isAbove(failure.get().getPosition(chunk.output())))) {
                 int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
                 chunksByWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(chunk);
             }

@@ -80,6 +80,9 @@ final class Sequencer {
         planOutdated |= lastStep > 0 && !computePlanVersion(newCatalog).equals(computePlanVersion(catalog));
         catalog = newCatalog;
         stop = Position.atTime(catalog.findStopNanos(context.id().dataflowId()));
+        catalog.listQueries(context.id().dataflowId())
+                .forEach(entry -> catalog.findFailure(entry.topic())
+                        .ifPresent(failure -> committedPositions.addAll(failure.positions())));
         cutTimes = catalog.listCutTimes(context.id().dataflowId());
         suspensionTimes = catalog.listQueries(context.id().dataflowId()).stream()
                 .filter(entry -> entry.transfer().savedAtEnd())

@@ -22,7 +22,10 @@ import java.util.stream.Stream;
  * @param failuresByDataflow the cause for each dataflow whose generations fail repeatedly
  */
 public record ClusterStatus(
-        List<WorkerStatus> workers, Map<Integer, List<RowCounts>> lastCompleteCounts, long logSilenceMillis, Map<Integer, String> failuresByDataflow) {
+        List<WorkerStatus> workers,
+        Map<Integer, List<RowCounts>> lastCompleteCounts,
+        long logSilenceMillis,
+        Map<Integer, String> failuresByDataflow) {
     private static final int LOG_OUTAGE_MILLIS = 3000;
 
     public ClusterStatus(List<WorkerStatus> workers) {

@@ -56,8 +56,11 @@ final class Leader {
         term.schedulePeriodically(LEASE_RENEWAL_MILLIS, this::renewLease);
         samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
-startNextTransaction();
-status = membership.sampleStatus().withCompleteCounts(writer.getCatalog(), status).withFailures(generations.describeFailures());
+            startNextTransaction();
+            status = membership
+                    .sampleStatus()
+                    .withCompleteCounts(writer.getCatalog(), status)
+                    .withFailures(generations.describeFailures());
         });
         term.addCloseAction(
                 () -> List.copyOf(pendingResults.values())

@@ -44,7 +44,7 @@ record QuerySuspension(QueryLineage lineage, QueryEntry violator, long cutNanos)
             String suspension = entry.isCurrent() ? reason : null;
             if (entry.query().id() == savedId.get()) {
                 QueryEntry ended = entry.withEnd(cutNanos, suspension);
-                changes.add(savesState ? ended.withStateSavedAtEnd() : ended);
+                changes.add(ended.withStateSavedAtEnd(savesState));
             } else if (isInterrupted(entry)) {
                 changes.add(entry.withEnd(cutNanos, suspension).withOutputStart(QueryEntry.NO_OUTPUT));
             } else if (entry.isCurrent()) {

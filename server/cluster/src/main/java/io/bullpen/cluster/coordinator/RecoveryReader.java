@@ -28,7 +28,9 @@ record RecoveryReader(LogService log, Namespace namespace) implements Generation
                 : new GenerationWriters(log, namespace).fenceWriters(catalog, dataflow);
         return fenced.thenCompose(_ -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
-                .thenApply(recovery -> new Preparation(recovery, null, _ -> List.of()))
+                .thenCompose(recovery -> new QueryIsolation(log, namespace)
+                        .prepareChanges(catalog, dataflow.id(), recovery, failures)
+                        .thenApply(queryChanges -> new Preparation(recovery, null, queryChanges)))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }
 

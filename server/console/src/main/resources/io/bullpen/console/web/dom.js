@@ -18,7 +18,7 @@ export function createBadge(text, severity) {
 }
 
 export function createStateBadge(state) {
-  const severities = { running: "success", active: "success", failed: "error", suspended: "error" };
+  const severities = { running: "success", active: "success", failing: "error", failed: "error", suspended: "error" };
   return createBadge(state, severities[state] ?? "warning");
 }
 

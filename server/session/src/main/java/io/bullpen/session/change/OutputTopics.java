@@ -1,6 +1,7 @@
 package io.bullpen.session.change;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
@@ -8,6 +9,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.Statement;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +42,18 @@ final class OutputTopics {
                         context.namespace().getResultTopic(draft.name()),
                         draft.partitionCount(),
                         buildConfiguration(draft.options().retentionMillis()));
+    }
+
+    /** Creates the topic of {@code entry} again if it was deleted. */
+    static CompletableFuture<Void> restoreResultTopic(ChangeContext context, QueryEntry entry) {
+        String retention = entry.options().get("retention");
+        Map<String, String> configuration =
+                buildConfiguration(retention == null ? null : QueryOptions.tryParseRetentionMillis(retention));
+        return context.log()
+                .describeTopic(entry.topic())
+                .thenCompose(existing -> existing.isPresent()
+                        ? CompletableFuture.allOf()
+                        : context.log().createTopic(entry.topic(), entry.query().partitionCount(), configuration));
     }
 
     static CompletableFuture<List<Void>> createSideOutputs(ChangeContext context, String table) {

@@ -28,9 +28,12 @@ final class QueryResumption {
                 draft,
                 "to continue after a gap, run ALTER QUERY \"%s\" RESUME WITH ('start' = 'latest')"
                         .formatted(query.name()));
-        return statement.options().written().containsKey("start")
-                ? succession.continueWithoutState(tails)
-                : succession.continueWithState();
+        return OutputTopics.restoreResultTopic(context, old)
+                .thenComposeAsync(
+                        _ -> statement.options().written().containsKey("start")
+                                ? succession.continueWithoutState(tails)
+                                : succession.continueWithState(),
+                        context.executor());
     }
 
     private static void checkStatement(Statement.ResumeQuery statement, QueryEntry old) {

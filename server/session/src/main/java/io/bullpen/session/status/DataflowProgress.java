@@ -42,9 +42,9 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, C
         if (status.explainLogOutage().isPresent()) {
             return State.STALLED;
         }
-if (status.failuresByDataflow().containsKey(dataflow.id())) {
- return State.FAILING;
-}
+        if (status.failuresByDataflow().containsKey(dataflow.id())) {
+            return State.FAILING;
+        }
         if (!hasAllReports()) {
             return generation == null || generation.number() <= 1 ? State.STARTING : State.RECOVERING;
         }

@@ -1,5 +1,6 @@
 package io.bullpen.session.status;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.dataflow.task.TaskStatus;
@@ -12,11 +13,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one query: that of its dataflow, unless the query is suspended or catching up. */
-public record QueryProgress(QueryEntry entry, DataflowProgress progress) {
+/** The state of one query: that of its dataflow, unless the query is suspended, has failed or is catching up. */
+public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress progress) {
     public String formatState() {
         if (entry.suspension() != null) {
-            return "suspended";
+            return hasFailed() ? "failed" : "suspended";
         }
         return isCatchingUp() ? "catching-up" : StatusViews.formatConstant(progress.getState());
     }
@@ -49,11 +50,21 @@ public record QueryProgress(QueryEntry entry, DataflowProgress progress) {
         return Stream.concat(firstWindow.stream(), errors.stream());
     }
 
+    private boolean hasFailed() {
+        return catalog.findFailure(entry.topic())
+                .filter(failure -> failure.reason().equals(entry.suspension()))
+                .isPresent();
+    }
+
     private boolean isCatchingUp() {
         return !progress.dataflow().primary() && progress.getState() == DataflowProgress.State.RUNNING;
     }
 
     private @Nullable String explainDelay() {
+        if (hasFailed()) {
+            return "%s; correct that and run ALTER QUERY \"%s\" RESUME, or drop the query"
+                    .formatted(entry.suspension(), entry.query().name());
+        }
         if (entry.suspension() != null) {
             return "suspended %s because %s; run ALTER QUERY \"%s\" RESUME with a higher limit, or replace the query"
                     .formatted(

@@ -97,7 +97,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         return CatalogLookup.listCurrentQueries(catalog).stream()
                 .sorted(Comparator.comparing(entry -> entry.query().name()))
                 .map(entry -> new QueryProgress(
-                        entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)))
+                        catalog, entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)))
                 .toList();
     }
 

@@ -22,6 +22,7 @@ public enum Feature {
     WORKER_STATE_LIMIT,
     INDEXED_RECOVERY,
     EXPIRED_SOURCE,
+    RESUMPTION_AFTER_FAILURE,
     TRUNCATED_CATALOG;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
@@ -68,6 +69,12 @@ public enum Feature {
                                 .checkpoint()
                                 .indexFiles()
                                 .isEmpty());
+            case RESUMPTION_AFTER_FAILURE ->
+                catalog.queries().values().stream()
+                        .anyMatch(entry -> catalog.findFailure(entry.topic())
+                                .filter(failure ->
+                                        failure.lastVersionId() < entry.query().id())
+                                .isPresent());
             case EXPIRED_SOURCE ->
                 catalog.dataflows().values().stream()
                         .flatMap(dataflow ->

@@ -37,6 +37,7 @@ public final class Scenario {
     private final SimulatedCluster cluster;
     private final SimulatedFeed feed;
     private final SimulatedClient client;
+    private final ResultTopicFaults topicFaults;
     private final CatalogMaintenance maintenance;
     private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
     private final boolean beginsWithStall;
@@ -84,6 +85,7 @@ public final class Scenario {
         cluster = new SimulatedCluster(simulator, settings);
         feed = new SimulatedFeed(simulator, cluster.getLog());
         client = new SimulatedClient(simulator, cluster);
+        topicFaults = new ResultTopicFaults(simulator, cluster, client);
         maintenance = new CatalogMaintenance(simulator, cluster, this::recordFeatures);
     }
 
@@ -119,6 +121,7 @@ public final class Scenario {
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::recordMarks);
         scheduleRandomly(random.nextInt(2), client::createAndDropQuery);
         scheduleRandomly(random.nextInt(3), client::createAndReplaceQuery);
+        scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 4) : 0, topicFaults::injectFault);
         runFaults(faultCount);
         client.stopStatements();
         checkStepCredits();
@@ -182,7 +185,7 @@ public final class Scenario {
         SimulatedProcess process = cluster.getProcess(node);
         SimulatedLog log = cluster.getLog();
         int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
-        switch (random.nextInt(17)) {
+        switch (random.nextInt(18)) {
             case 0, 1 -> process.kill();
             case 2 -> cluster.stopNode(node);
             case 3 -> nodes.forEach(name -> cluster.getProcess(name).kill());
@@ -219,6 +222,13 @@ public final class Scenario {
             case 15 -> {
                 process.setClockErrorMillis(random.nextInt(-120_000, 5000));
                 simulator.schedule(durationMillis, () -> process.setClockErrorMillis(0));
+            }
+            case 16 -> {
+                // Statements arrive before the failure is detected, and between the two transactions of the recovery.
+                process.kill();
+                for (int count = 0; count < 3; count++) {
+                    simulator.schedule(random.nextInt(1000), client::issueStatement);
+                }
             }
             default -> cluster.startWorker("worker-added-" + nodes.size(), 1);
         }
@@ -259,9 +269,10 @@ public final class Scenario {
             // A worker that was still draining when the faults ended exits later.
             cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
+            Catalog catalog = readCatalog();
             VerificationReport report = OutputVerifier.verifyRecords(
                     new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
-                    client.restoreDroppedQueries(readCatalog()),
+                    topicFaults.omitUnrecordedLosses(catalog, client.restoreDroppedQueries(catalog)),
                     Namespace.DEFAULT,
                     VerificationOptions.IN_MEMORY);
             if (report.differences().isEmpty()) {

@@ -221,6 +221,12 @@ final class SimulatedClient {
                                 statement.name(), statement.query().text())));
     }
 
+    void resumeQuery(String name) {
+        if (!stopped) {
+            expectAnswer(cluster.executeStatement("ALTER QUERY " + name + " RESUME"), () -> {});
+        }
+    }
+
     private void resumeQueries() {
         String options = List.of("", " WITH ('max-state' = 'unlimited')", " WITH ('start' = 'latest')")
                 .get(random.nextInt(3));

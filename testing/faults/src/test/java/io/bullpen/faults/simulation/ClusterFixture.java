@@ -94,6 +94,7 @@ abstract class ClusterFixture {
     QueryProgress getProgress(String query) {
         QueryEntry entry = CatalogLookup.requireQuery(getCatalog(), query);
         return new QueryProgress(
+                getCatalog(),
                 entry,
                 DataflowProgress.of(
                         CatalogLookup.getDataflow(getCatalog(), entry),

@@ -80,6 +80,7 @@ public final class OutputVerifier {
                                 .toList());
         queries.removeIf(query ->
                 query.isDropped() && store.listOffsets(query.getTopic()).isEmpty());
+        queries.removeIf(query -> !new FailureIntervals(catalog).isComparable(query));
         VerificationOptions.Sample sample = options.sample();
         if (sample == null) {
             return queries;

@@ -19,8 +19,9 @@ public record QueryVersions(List<QueryEntry> entries) {
         for (QueryEntry entry : catalog.queries().values()) {
             List<QueryEntry> entries =
                     entriesByName.computeIfAbsent(entry.query().name(), _ -> new ArrayList<>());
-            entries.removeIf(
-                    older -> !older.topic().equals(entry.topic()) || new RecordedGaps(catalog).followsGap(entry));
+            entries.removeIf(older -> !older.topic().equals(entry.topic())
+                    || new RecordedGaps(catalog).followsGap(entry)
+                    || new FailureIntervals(catalog).isSeparatedByDeletion(older, entry));
             entries.add(entry);
         }
         return entriesByName.values().stream().map(QueryVersions::new).toList();

@@ -65,11 +65,14 @@ final class SideRecords {
     }
 
     /** Returns a filter for canonical error records that omits those of queries other than {@code queryIds}. */
-    static Predicate<@Nullable String> createErrorFilter(Set<Integer> queryIds) {
+    static Predicate<@Nullable String> createErrorFilter(Set<Integer> queryIds, FailureIntervals failures) {
         return text -> {
-            JsonNode queryId = parseJson(String.valueOf(text).getBytes(StandardCharsets.UTF_8))
-                    .path("query_id");
-            return !queryId.isInt() || queryIds.contains(queryId.intValue());
+            JsonNode error = parseJson(String.valueOf(text).getBytes(StandardCharsets.UTF_8));
+            JsonNode queryId = error.path("query_id");
+            Long timeNanos = TimeValues.parseTimestamp(error.path("event_time").asText());
+            boolean ambiguous = timeNanos != null
+                    && failures.hasAmbiguousVersion(error.path("query").asText(), TimeValues.toInstant(timeNanos));
+            return !queryId.isInt() || (queryIds.contains(queryId.intValue()) && !ambiguous);
         };
     }
 

@@ -11,6 +11,7 @@ import io.bullpen.reference.execution.QueryTree;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.execution.RowOutput;
+import io.bullpen.reference.expression.TimeValues;
 import io.bullpen.reference.source.OrderedScan;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.source.SourceSnapshot;
@@ -99,7 +100,7 @@ final class VerificationPass {
         tree.retainQueries(queryIds.size());
         errorCountsById.keySet().retainAll(queryIds);
         if (errors != null) {
-            errors.retainKeys(SideRecords.createErrorFilter(queryIds));
+            errors.retainKeys(SideRecords.createErrorFilter(queryIds, new FailureIntervals(context.catalog())));
         }
     }
 
@@ -120,7 +121,11 @@ final class VerificationPass {
 
     private void compareErrors(StandingQuery version, List<RemovedRow> removedRows) {
         if (errors != null) {
-            removedRows.forEach(removed -> errors.expectSideRecord(SideRecords.formatError(version, removed), true));
+            FailureIntervals failures = new FailureIntervals(context.catalog());
+            removedRows.stream()
+                    .filter(removed -> !failures.hasAmbiguousVersion(
+                            version.name(), TimeValues.toInstant(removed.row().timeNanos())))
+                    .forEach(removed -> errors.expectSideRecord(SideRecords.formatError(version, removed), true));
             errorCountsById.merge(version.id(), (long) removedRows.size(), Long::sum);
             errors.readAhead();
         }

@@ -1,0 +1,37 @@
+package io.bullpen.catalog;
+
+import io.bullpen.data.Position;
+import io.bullpen.data.Stored;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The failure of one query, which suspends it at its dataflow's last checkpoint. Its outputs can be committed beyond that,
+ * so a later version skips what they have.
+ *
+ * @param reason equals the {@link QueryEntry#suspension} of the query
+ * @param startNanos the time of the suspension
+ * @param lastVersionId the newest version of the query when it failed
+ * @param topicDeleted true if the results of these versions are gone, so that the next one starts a new topic
+ * @param positions for each output from the error output on, the position below which it is committed
+ */
+@Stored("QueryFailure")
+public record QueryFailure(
+        @Stored("topic") String topic,
+        @Stored("reason") String reason,
+        @Stored("startNanos") long startNanos,
+        @Stored("lastVersionId") int lastVersionId,
+        @Stored("topicDeleted") boolean topicDeleted,
+        @Stored("positions") List<Position> positions)
+        implements CatalogChange {
+
+    public Position getPosition(int output) {
+        return positions.get(output - StandingQuery.ERROR_OUTPUT);
+    }
+
+    /** Returns a time above all committed output. */
+    public long computeEndNanos() {
+        return Collections.max(positions).roundUpToTime();
+    }
+}

@@ -1,0 +1,44 @@
+# Keeping one failure from stopping everything
+
+## A statement that blocked a recovery
+
+A worker was killed inside a transaction, and another table's only query was dropped. All output and SQL stalled for 61 s. The leader ran one
+operation at a time. The drop read the position topic to its end, which the dead writer's transaction hid, and the recovery that would have
+fenced that writer waited behind the drop. Two recoveries could block each other in the same way, and so could any statement that waited for Kafka.
+
+| Option | Outcome |
+| --- | --- |
+| Fence failed writers outside the queue, and keep the queue | Rejected. It fixes this trace, but `ADVANCE WATERMARK` on an unreachable source still blocks recovery. |
+| A timeout on operations | Rejected. The recovery still waits that long. |
+| A position partition per dataflow | Rejected. It changes stored data, and has the same gap as the first. |
+| Queue only the appends | Chosen. |
+
+A generation change is now two transactions with an unlocked wait between them, per dataflow. An update that waits for its hold or its changes is
+abandoned when such a transaction is due, and starts again. That needed no new message, because any transaction already ends a hold.
+
+## Failing one query
+
+All queries of a task commit in one transaction, so one refused topic aborts the others' rows too, and a new generation is unavoidable.
+The question was where the failed query ends.
+
+| Option | Outcome |
+| --- | --- |
+| At a cut above all committed output, like a suspension | Rejected. It would have to write the rows up to that cut, or run the operator that throws. |
+| The same, with a flag that drops its rows and its operators | Rejected. Its state at the cut would not exist, and every reader of the plan would need the flag. |
+| At the checkpoint, with the committed position of each of its outputs | Chosen. The state is in the checkpoint, and `RESUME` is the ordinary one. |
+
+The positions stay out of the successor's `Recovery`. There they would claim that its readers had reached them, which the truncation check relies on.
+
+For a deleted topic, keeping the positions would start the new topic with partial windows, because outputs stop at different steps. It starts at the
+checkpoint instead, at the price of repeating a few seconds for a consumer of the old one.
+
+An exception is attributed by a wrapper around each operator, which costs one call per batch. Bisecting the queries with trial generations would also
+separate those that share an operator, but needs nine restarts for 300 queries. Neither was timed.
+
+## Backoff
+
+Waiting before the fence would leave the failed transactions open, which blocks the position topic for every dataflow. So a backoff is a generation without
+tasks. The interval counts from the previous start: a generation that took a minute to fail, as in a broker outage, has waited enough.
+
+Each failure used to count against a worker, and two exclude it. A dataflow that failed for its own reasons thus restarted all the others. A failure that names
+a topic or an operator now counts against none.

@@ -1,0 +1,73 @@
+package io.bullpen.faults.simulation;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.Simulator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Deletes result topics, or revokes the permission to write them, and later resumes the queries that have failed. */
+final class ResultTopicFaults {
+    private static final int MAX_FAULT_MILLIS = 5000;
+
+    private final Simulator simulator;
+    private final SimulatedCluster cluster;
+    private final SimulatedClient client;
+    private final Set<String> affectedTopics = new HashSet<>();
+    private final Set<String> deletedTopics = new HashSet<>();
+
+    ResultTopicFaults(Simulator simulator, SimulatedCluster cluster, SimulatedClient client) {
+        this.simulator = simulator;
+        this.cluster = cluster;
+        this.client = client;
+    }
+
+    /** Spares the first query, whose complete output shows that the others fail alone. */
+    void injectFault() {
+        RandomGenerator random = simulator.getRandom();
+        List<QueryEntry> candidates = cluster.findLeader().stream()
+                .flatMap(leader ->
+                        leader.getCatalog().queries().values().stream().skip(1))
+                .toList();
+        if (candidates.isEmpty()) {
+            return;
+        }
+        QueryEntry entry = candidates.get(random.nextInt(candidates.size()));
+        SimulatedLog log = cluster.getLog();
+        int durationMillis = random.nextInt(MAX_FAULT_MILLIS);
+        affectedTopics.add(entry.topic());
+        if (random.nextInt(3) == 0 && deletedTopics.add(entry.topic())) {
+            log.deleteTopic(entry.topic());
+        } else {
+            log.setWritable(entry.topic(), false);
+            simulator.schedule(durationMillis, () -> log.setWritable(entry.topic(), true));
+        }
+        for (int delayMillis : List.of(durationMillis, durationMillis + MAX_FAULT_MILLIS)) {
+            simulator.schedule(
+                    delayMillis, () -> client.resumeQuery(entry.query().name()));
+        }
+    }
+
+    /**
+     * Returns the queries to verify. A dropped query no longer has the record of its failure, and a query that wrote
+     * nothing after the deletion of its topic has not noticed it.
+     */
+    Catalog omitUnrecordedLosses(Catalog stored, Catalog withDroppedQueries) {
+        return withDroppedQueries.apply(withDroppedQueries.queries().values().stream()
+                .filter(entry -> stored.queries().containsKey(entry.query().id())
+                        ? deletedTopics.contains(entry.topic()) && !hasRecordedDeletion(stored, entry.topic())
+                        : affectedTopics.contains(entry.topic()))
+                .<CatalogChange>map(
+                        entry -> new CatalogChange.RemoveQuery(entry.query().id()))
+                .toList());
+    }
+
+    private static boolean hasRecordedDeletion(Catalog catalog, String topic) {
+        return catalog.failures().stream()
+                .anyMatch(failure -> failure.topicDeleted() && failure.topic().equals(topic));
+    }
+}

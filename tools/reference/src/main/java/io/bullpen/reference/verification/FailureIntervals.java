@@ -1,0 +1,60 @@
+package io.bullpen.reference.verification;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.reference.expression.TimeValues;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The intervals in which failed queries had committed output beyond their suspensions. The version that resumes computes
+ * those rows again, and writes only the missing ones.
+ */
+record FailureIntervals(Catalog catalog) {
+    /** The error record of a window result has a time just before the window's end. */
+    private static final long WINDOW_TIME_NANOS = 1_000_000_000;
+
+    /** Returns false if the topic of {@code query} can hold rows that no version accounts for, or lacks its rows. */
+    boolean isComparable(QueryVersions query) {
+        return catalog.failures().stream()
+                .filter(failure -> failure.topic().equals(query.getTopic())
+                        && failure.lastVersionId()
+                                >= query.entries().getFirst().query().id())
+                .allMatch(failure -> !failure.topicDeleted() && isRepeated(failure, query));
+    }
+
+    /** Returns true if the topic of {@code older} was deleted before {@code newer} began to write it. */
+    boolean isSeparatedByDeletion(QueryEntry older, QueryEntry newer) {
+        return catalog.failures().stream()
+                .anyMatch(failure -> failure.topicDeleted()
+                        && failure.topic().equals(newer.topic())
+                        && older.query().id() <= failure.lastVersionId()
+                        && failure.lastVersionId() < newer.query().id());
+    }
+
+    /** Returns true if an error record of query {@code name} may have the ID of a failed version or of its successor. */
+    boolean hasAmbiguousVersion(String name, Instant eventTime) {
+        return catalog.failures().stream()
+                .anyMatch(failure -> failure.topic().endsWith("." + name)
+                        && !eventTime.plusNanos(WINDOW_TIME_NANOS).isBefore(TimeValues.toInstant(failure.startNanos()))
+                        && eventTime.isBefore(TimeValues.toInstant(failure.computeEndNanos())));
+    }
+
+    /** Returns true if versions with one plan have the output throughout the interval of {@code failure}. */
+    private static boolean isRepeated(QueryFailure failure, QueryVersions query) {
+        Set<LogicalPlan> plans = new HashSet<>();
+        long coveredNanos = failure.startNanos();
+        for (QueryEntry entry : query.entries()) {
+            if (entry.endNanos() >= failure.startNanos() && coveredNanos < failure.computeEndNanos()) {
+                plans.add(entry.query().plan());
+                if (entry.outputStartNanos() <= coveredNanos) {
+                    coveredNanos = Math.max(coveredNanos, entry.endNanos());
+                }
+            }
+        }
+        return plans.size() <= 1 && coveredNanos >= failure.computeEndNanos();
+    }
+}
