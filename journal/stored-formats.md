@@ -1,0 +1,33 @@
+# Stored names and release fixtures
+
+**Problem.** At 8f81eaf the stored JSON was the Java class layout, and plan node IDs hashed `Enum.toString` and
+`SqlType.toString`. A rename would have made a catalog unreadable. A changed node ID is worse: the operator finds no state,
+starts empty, and gives wrong results without an error.
+
+## Names
+
+| Option | Verdict |
+| --- | --- |
+| Jackson's annotations | They put Jackson into `data`, `plan` and `environment`. `defaultValue` is only documentation, so each new field would need a null check in its constructor, and a missing `long` would silently be 0. |
+| Separate stored records, or mix-ins | A second copy of 86 types, which drifts from the first. |
+| One annotation, `@Stored`, with a Jackson introspector | Chosen. The digest reads the same enum names. A default is JSON that Jackson injects when the field is missing, and a missing field without one is an error. |
+
+Section names inside operator state were already string literals and digests, and needed no change.
+
+## Fixtures
+
+| Option | Verdict |
+| --- | --- |
+| Golden snapshots per operator | They tie the test to operator classes, and miss changed IDs and routing. |
+| A Kafka data directory | It needs a broker, and cannot be stopped in the middle of a merge. `scripts/test-upgrade` covers real processes instead. |
+| All topics of a simulated cluster, checked by today's reference | The reference needs the whole source, so a replay could pass for a restore. One scenario has 159,000 result rows. |
+| The internal topics, the source from the checkpoint on, and checksums of the release's own continuation | Chosen: 3.4 MB for six clusters. It also catches a change of meaning that the engine and the reference share. A failure names the query but not the row, so the queries are many and narrow. |
+
+All 261 distinct stored names of version 1 occur in the fixtures. Changing the label of filters in the digest failed 5 of the
+8 continuations, many queries with the right row count and a wrong checksum.
+
+- Open transactions take 15 s to time out after the nodes are killed. Event time pauses meanwhile, or the restored windows
+  would close before they received another row.
+- Two attempts to provoke a switch from `key` to `two-phase` failed; with this feed the coordinator only split keys. The
+  recorder therefore writes that plan version through the release's `recordAtCut`.
+- No fixture has a placement with limited parallelism, which the planner chooses only for hundreds of tasks.
