@@ -50,6 +50,15 @@ public record SourceSnapshot(
         return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds(), stream.schemaHistory());
     }
 
+    /** Returns the number of offsets, which includes transaction markers and aborted records. */
+    public long countRecords() {
+        return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
+    }
+
+    SourceSnapshot withRanges(List<OffsetRange> newRanges) {
+        return new SourceSnapshot(table, newRanges, advances, arrivalBounds, schemaHistory);
+    }
+
     /** Returns the lowest point at which a query began to read {@code partition} of {@code table}. */
     public static Optional<SourcePoint> findFirstPoint(Catalog catalog, String table, int partition) {
         return catalog.queries().values().stream()

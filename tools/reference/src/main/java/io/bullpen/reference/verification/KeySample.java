@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The record keys of one query that a {@link VerificationOptions.Sample} includes. Any thread may call it.
  *
- * <p>The reference computes a query on one thread, so the keys that occur in a prefix of the source are drawn within a
- * budget of source rows. All other keys are drawn by their hash.
+ * <p>The reference computes a query on one thread, so the keys that have a known share of the source are drawn within a
+ * budget of source rows. The most frequent one is included in addition. All other keys are drawn by their hash.
  */
 final class KeySample implements Predicate<@Nullable String> {
     /** A small key fraction is raised until it covers this many source rows or {@link #MAX_RAISED_FRACTION} of them. */
@@ -22,19 +22,32 @@ final class KeySample implements Predicate<@Nullable String> {
 
     private static final double MAX_RAISED_FRACTION = 0.1;
 
+    /** About a minute of one thread. A key with more source rows must fit the budget, or be the stream's hot key. */
+    private static final double MAX_FREQUENT_KEY_ROW_COUNT = 20_000_000;
+
     private final double keyFraction;
     private final long seed;
     private final Map<String, Boolean> inclusionByKey = new HashMap<>();
 
-    /** Is included in any case. If the prefix has no key, it is the first key that is tested. */
+    /** Is included in any case. If no key has a known share, it is the first key that is tested. */
     private final AtomicReference<@Nullable String> requiredKey = new AtomicReference<>();
 
-    /** {@code keyShares} has each key's share of the prefix, and the whole source has {@code recordCount} records. */
-    KeySample(VerificationOptions.Sample sample, Map<String, Double> keyShares, long recordCount) {
+    /**
+     * {@code keyShares} has the estimated shares of keys in the source, which has {@code recordCount} records.
+     * {@code hotKey} is included at any cost.
+     */
+    KeySample(
+            VerificationOptions.Sample sample,
+            Map<String, Double> keyShares,
+            long recordCount,
+            @Nullable String hotKey) {
         keyFraction = Math.max(sample.keyFraction(), Math.min(MAX_RAISED_FRACTION, MIN_SOURCE_ROW_COUNT / recordCount));
         seed = sample.seed();
         if (!keyShares.isEmpty()) {
-            drawKeys(new ArrayList<>(keyShares.entrySet()));
+            drawKeys(new ArrayList<>(keyShares.entrySet()), MAX_FREQUENT_KEY_ROW_COUNT / recordCount);
+        }
+        if (hotKey != null) {
+            inclusionByKey.put(hotKey, true);
         }
     }
 
@@ -54,7 +67,7 @@ final class KeySample implements Predicate<@Nullable String> {
         return new SplittableRandom(seed + key.hashCode()).nextDouble();
     }
 
-    private void drawKeys(List<Map.Entry<String, Double>> shares) {
+    private void drawKeys(List<Map.Entry<String, Double>> shares, double maxFrequentShare) {
         shares.sort(Map.Entry.comparingByValue());
         String infrequentKey = shares.get(new SplittableRandom(seed).nextInt(Math.ceilDiv(shares.size(), 2)))
                 .getKey();
@@ -65,6 +78,9 @@ final class KeySample implements Predicate<@Nullable String> {
             boolean included = share.getValue() <= remainingShare;
             inclusionByKey.put(share.getKey(), included);
             remainingShare -= included ? share.getValue() : 0;
+        }
+        if (shares.getLast().getValue() <= maxFrequentShare) {
+            inclusionByKey.put(shares.getLast().getKey(), true);
         }
         requiredKey.set(inclusionByKey.entrySet().stream()
                 .filter(Map.Entry::getValue)

@@ -4,10 +4,9 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.encoding.RowFormats;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.InputSelection;
-import io.bullpen.reference.execution.SourceSelector;
-import io.bullpen.reference.source.OrderedScan;
+import io.bullpen.reference.source.SourceSample;
 import io.bullpen.reference.source.SourceSnapshot;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,43 +14,48 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Draws the {@link KeySample} of each query on a stream, from the key frequencies in a prefix of that stream. */
+/** Draws the {@link KeySample} of each query on a stream, from the key frequencies in a {@link SourceSample}. */
 final class KeySampler {
-    private static final int PREFIX_ROW_COUNT = 50_000;
+    private static final int COUNTED_ROW_COUNT = 50_000;
 
     private final VerificationOptions.Sample sample;
     private final long recordCount;
-    private final List<EventRow> prefix = new ArrayList<>();
+    private final List<EventRow> rows;
     private final Function<LogicalPlan, Map<List<@Nullable Object>, Integer>> keyCounter;
 
-    KeySampler(VerificationContext context, SourceSnapshot source) {
+    /**
+     * The most frequent key of an unfiltered frame, or else of the first query with a key. Every query includes it,
+     * because its source rows are then decoded anyway.
+     */
+    private final @Nullable String hotKey;
+
+    KeySampler(VerificationContext context, SourceSnapshot source, List<QueryVersions> queries) {
         sample = Objects.requireNonNull(context.options().sample());
-        recordCount = source.ranges().stream()
-                .mapToLong(range -> range.end() - range.start())
-                .sum();
-        try (OrderedScan scan = new OrderedScan(
-                context.store(),
-                source,
-                SourceSelector.ALL_ROWS,
-                context.options().parallelism())) {
-            OrderedScan.Batch batch;
-            while (prefix.size() < PREFIX_ROW_COUNT && (batch = scan.readBatch()) != null) {
-                prefix.addAll(batch.rows());
-            }
-        }
-        keyCounter = InputSelection.createKeyCounter(prefix, context.catalog().references());
+        recordCount = source.countRecords();
+        rows = SourceSample.readRows(context.store(), source, COUNTED_ROW_COUNT);
+        keyCounter = InputSelection.createKeyCounter(rows, context.catalog().references());
+        hotKey = queries.stream()
+                .map(query -> query.getNewest().query().plan())
+                .sorted(Comparator.comparing(plan -> !QuerySample.isUnfilteredFrame(plan)))
+                .flatMap(plan -> computeKeyShares(plan).entrySet().stream().max(Map.Entry.comparingByValue()).stream())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
     }
 
     KeySample drawSample(QueryVersions query) {
-        LogicalPlan plan = query.getNewest().query().plan();
+        return new KeySample(sample, computeKeyShares(query.getNewest().query().plan()), recordCount, hotKey);
+    }
+
+    private Map<String, Double> computeKeyShares(LogicalPlan plan) {
         var keyFormatter = RowFormats.createKeyFormatter(plan);
         Map<String, Double> keyShares = new HashMap<>();
         keyCounter.apply(plan).forEach((values, rowCount) -> {
             String key = keyFormatter.apply(values);
             if (key != null) {
-                keyShares.put(key, (double) rowCount / prefix.size());
+                keyShares.put(key, (double) rowCount / rows.size());
             }
         });
-        return new KeySample(sample, keyShares, recordCount);
+        return keyShares;
     }
 }

@@ -59,8 +59,21 @@ public final class OutputVerifier {
     }
 
     VerificationReport runVerification() {
+        VerificationReport report = compareWithRetries();
+        if (options.sample() == null
+                || !report.differences().isEmpty()
+                || report.rowCount() >= VerificationOptions.Sample.MIN_ROW_COUNT) {
+            return report;
+        }
+        return options.enlargeSample(listQueries(catalogReader.get()).size())
+                .map(larger ->
+                        new OutputVerifier(store, catalogReader, namespace, larger, isMemoryLow).runVerification())
+                .orElse(report);
+    }
+
+    private VerificationReport compareWithRetries() {
         for (int attempt = 1; ; attempt++) {
-            List<QueryVersions> queries = selectQueries(catalogReader.get());
+            List<QueryVersions> queries = sampleQueries(listQueries(catalogReader.get()));
             VerificationContext context = takeSnapshot(queries);
             VerificationReport report = compareQueries(
                     context, queries.stream().map(QueryVersions::getTopic).collect(Collectors.toSet()));
@@ -71,7 +84,7 @@ public final class OutputVerifier {
         }
     }
 
-    private List<QueryVersions> selectQueries(Catalog catalog) {
+    private List<QueryVersions> listQueries(Catalog catalog) {
         List<QueryVersions> queries = new ArrayList<>(
                 options.queryNames().isEmpty()
                         ? QueryVersions.listAll(catalog)
@@ -81,6 +94,10 @@ public final class OutputVerifier {
         queries.removeIf(query ->
                 query.isDropped() && store.listOffsets(query.getTopic()).isEmpty());
         queries.removeIf(query -> !new FailureIntervals(catalog).isComparable(query));
+        return queries;
+    }
+
+    private List<QueryVersions> sampleQueries(List<QueryVersions> queries) {
         VerificationOptions.Sample sample = options.sample();
         if (sample == null) {
             return queries;

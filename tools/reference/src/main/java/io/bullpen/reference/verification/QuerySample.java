@@ -19,11 +19,15 @@ import java.util.stream.IntStream;
 public final class QuerySample {
     private QuerySample() {}
 
-    /** Returns at most {@code queryCount} of {@code queries}. */
+    /** Returns at most {@code queryCount} of {@code queries}. The first is an unfiltered frame, if there is one. */
     public static <T> List<T> drawQueries(
             Collection<T> queries, Function<T, LogicalPlan> planGetter, int queryCount, SplittableRandom random) {
         List<T> shuffled = new ArrayList<>(queries);
         Collections.shuffle(shuffled, random);
+        IntStream.range(0, shuffled.size())
+                .filter(index -> isUnfilteredFrame(planGetter.apply(shuffled.get(index))))
+                .findFirst()
+                .ifPresent(index -> Collections.swap(shuffled, 0, index));
         Collection<List<T>> families = shuffled.stream()
                 .collect(Collectors.groupingBy(
                         query -> identifyFamily(planGetter.apply(query)), LinkedHashMap::new, Collectors.toList()))
@@ -35,6 +39,16 @@ public final class QuerySample {
                         .map(family -> family.get(index)))
                 .limit(queryCount)
                 .toList();
+    }
+
+    /** Returns true if {@code plan} computes frames by key, and has a result row for every source row. */
+    static boolean isUnfilteredFrame(LogicalPlan plan) {
+        List<LogicalNode> nodes = plan.listNodes().stream()
+                .filter(node -> !(node instanceof LogicalNode.Scan || node instanceof LogicalNode.Project))
+                .toList();
+        return nodes.size() == 1
+                && nodes.getFirst() instanceof LogicalNode.Over over
+                && !over.keys().isEmpty();
     }
 
     private static Set<Object> identifyFamily(LogicalPlan plan) {

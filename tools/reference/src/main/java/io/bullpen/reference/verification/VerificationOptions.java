@@ -4,6 +4,7 @@ import io.bullpen.reference.execution.Parallelism;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,12 @@ public record VerificationOptions(
 
     /**
      * A random choice of {@code queryCount} queries. In each, it has the result keys of about {@code keyFraction} of the
-     * source rows, more in a short source, and at least one. Error records are compared only if all keys are.
+     * source rows, more in a short source, and the most frequent key. Error records are compared only if all keys are.
      */
     public record Sample(int queryCount, double keyFraction, long seed) {
+        /** A sample with fewer result rows is enlarged, until it has that many or includes everything. */
+        static final int MIN_ROW_COUNT = 10_000;
+
         public Sample {
             if (queryCount < 1 || !(keyFraction > 0 && keyFraction <= 1)) {
                 throw new IllegalArgumentException(
@@ -49,6 +53,16 @@ public record VerificationOptions(
 
     public VerificationOptions withIncompleteOutput() {
         return new VerificationOptions(timeout, queryNames, sample, false, parallelism);
+    }
+
+    /** Returns a larger sample of {@code totalQueryCount} queries, if there is one. Queries run in parallel, so they come first. */
+    Optional<VerificationOptions> enlargeSample(int totalQueryCount) {
+        if (sample != null && sample.queryCount() < totalQueryCount) {
+            return Optional.of(withSample(sample.queryCount() * 4, sample.keyFraction(), sample.seed()));
+        }
+        return sample != null && samplesKeys()
+                ? Optional.of(withSample(sample.queryCount(), Math.min(1, sample.keyFraction() * 16), sample.seed()))
+                : Optional.empty();
     }
 
     boolean samplesKeys() {

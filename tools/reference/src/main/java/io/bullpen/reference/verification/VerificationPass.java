@@ -51,7 +51,7 @@ final class VerificationPass {
         table = candidates.getFirst().findStream();
         Catalog catalog = context.catalog();
         SourceSnapshot source = SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()));
-        KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, source) : null;
+        KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, source, candidates) : null;
         candidates.forEach(query ->
                 queries.add(new QueryComparison(context, query, sampler == null ? null : sampler.drawSample(query))));
         List<ReferenceQuery> referenceQueries = queries.stream()

@@ -172,7 +172,7 @@ class OutputVerifierTest {
     @Test
     void comparesManyBatchesInFullOrAsSample() {
         commitOutput("9 10 11 12 14 15");
-        int rowCount = 30_000;
+        int rowCount = 120_000;
         for (int index = 0; index < rowCount; index++) {
             String symbol = "S" + index % 1000;
             input.appendTrade(index / 7 % 2, symbol, index + 20, 2000 + index / 3);
@@ -191,6 +191,37 @@ class OutputVerifierTest {
         IntStream.range(0, 1000)
                 .forEach(key -> input.appendRecord("bullpen.results.prices", key % 2, "S" + key, formatRow("1")));
         assertFailure(options.withSample(2, 0.1, 7), "seed 7", "is a duplicate");
+    }
+
+    @Test
+    void samplesTheMostFrequentKeyOfAnUnfilteredFrame() {
+        commitOutput("9 10 11 12 14 15");
+        // This query alone has enough rows for a sample, and they are right.
+        input.addQuery("filtered", PRICES + " WHERE price = 7");
+        for (int index = 0; index < 24_000; index++) {
+            String symbol = index % 2 == 0 ? "HOT" : "S" + index % 1000;
+            input.appendTrade(0, symbol, 7, 2000 + index);
+            input.appendRecord("bullpen.results.filtered", 0, symbol, formatRow("7"));
+            input.appendRecord("bullpen.results.prices", 0, symbol, formatRow(index == 23_998 ? "8" : "7"));
+        }
+        input.appendTrade(0, "A", 1, 100_000);
+        input.appendTrade(1, "A", 1, 100_000);
+
+        for (int seed = 0; seed < 5; seed++) {
+            assertFailure(
+                    VerificationOptions.IN_MEMORY.withSample(1, 0.002, seed), "HOT", "in 1 queries", "fraction 0.002");
+        }
+    }
+
+    @Test
+    void enlargesASampleWithTooFewRows() {
+        commitOutput("9 10 11 12");
+        VerificationOptions options = VerificationOptions.IN_MEMORY.withSample(1, 0.002, 1);
+
+        assertThat(verifyOutput(options).formatText())
+                .contains("4 rows of 1 result keys in 2 queries", "key fraction 1.0", "equals the reference");
+        input.appendRecord("bullpen.results.prices", 0, "B", formatRow("1"));
+        assertFailure(options, "bullpen.results.prices");
     }
 
     /** Tells {@code observer} the topic of each fetch before it runs. */
