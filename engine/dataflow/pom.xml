@@ -43,6 +43,11 @@
     </dependency>
     <dependency>
       <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
       <artifactId>bullpen-fixtures</artifactId>
       <scope>test</scope>
     </dependency>

@@ -1,6 +1,7 @@
 package io.bullpen.simulation;
 
 import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,13 @@ public final class SimulatedProcess {
 
     public Scheduler createThread() {
         return new SimulatedThread();
+    }
+
+    /** Returns a scope on a new thread, whose failure ends the simulation. */
+    public Scope createScope() {
+        return new Scope(createThread(), failure -> {
+            throw new AssertionError("a simulated component failed", failure);
+        });
     }
 
     public boolean isAlive() {

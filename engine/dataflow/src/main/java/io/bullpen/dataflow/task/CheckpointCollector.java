@@ -24,33 +24,13 @@ final class CheckpointCollector {
     private final CheckpointStore store;
     private final SortedMap<Integer, CheckpointPart> partsByTask = new TreeMap<>();
     private final Set<Integer> tasksWithCommittedOutput = new HashSet<>();
-    private Position position;
-    private long openedMillis;
-    private boolean open;
+    private final CheckpointTimer timer;
     private TaskStatus.@Nullable CheckpointStatus lastComplete;
 
-    CheckpointCollector(TaskContext context, CheckpointStore store) {
+    CheckpointCollector(TaskContext context, CheckpointStore store, CheckpointTimer timer) {
         this.context = context;
         this.store = store;
-        position = context.getCheckpoint().position();
-        openedMillis = context.scope().getElapsedMillis();
-    }
-
-    /** Returns true if a checkpoint at {@code end} is possible, and the last one began {@code intervalMillis} ago. */
-    boolean isDue(Position end, long intervalMillis) {
-        long elapsedMillis = context.scope().getElapsedMillis() - openedMillis;
-        return !open && end.isAbove(position) && elapsedMillis >= intervalMillis;
-    }
-
-    /** Returns the position of the open checkpoint, or else of the last complete one. */
-    Position getPosition() {
-        return position;
-    }
-
-    void openCheckpoint(Position end) {
-        open = true;
-        position = end;
-        openedMillis = context.scope().getElapsedMillis();
+        this.timer = timer;
     }
 
     /** Takes the part of this task, or of the subtree of one of its children. */
@@ -99,10 +79,11 @@ final class CheckpointCollector {
         }
         tasksWithCommittedOutput.clear();
         CheckpointPart whole = takeCombinedPart();
+        Position position = timer.getPosition();
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
         Scope scope = context.scope();
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
-            open = false;
+            timer.completeCheckpoint();
             LOGGER.debug(
                     "checkpoint_time={} end={}",
                     TimeUnit.NANOSECONDS.toMillis(position.timeNanos()),
@@ -111,7 +92,7 @@ final class CheckpointCollector {
                     position.timeNanos(),
                     checkpoint.replayPoints(),
                     scope.getEpochMillis(),
-                    scope.getElapsedMillis() - openedMillis,
+                    timer.getAgeMillis(),
                     whole.byteCount());
             store.deleteFilesBefore(whole.firstOffsets());
         });

@@ -27,11 +27,28 @@ final class RunningTask {
 
     RunningTask(TaskContext context, Catalog catalog, LogWriter outputWriter, CheckpointStore store) {
         this.context = context;
-        sink = new TransactionalSink(context, outputWriter, this::onProgress);
+        Position start = context.getCheckpoint().position();
+        sink = new TransactionalSink(
+                context.id(),
+                context.host().getNamespace(),
+                context.scope(),
+                outputWriter,
+                start,
+                2 * context.getSettings().maxStepBytes(),
+                this::onProgress);
         reader = new SourceReader(context, catalog.getStream(context.dataflow().table()), sink, this::onProgress);
         runner = new StepRunner(context, catalog, reader, sink, store, this::onProgress);
-        checkpoints = new CheckpointCollector(context, store);
-        sequencer = context.id().index() == TaskContext.SEQUENCER_TASK ? new Sequencer(context, checkpoints) : null;
+        CheckpointTimer timer = new CheckpointTimer(context.scope(), start);
+        checkpoints = new CheckpointCollector(context, store, timer);
+        sequencer = context.id().index() == TaskContext.SEQUENCER_TASK
+                ? new Sequencer(
+                        context.scope(),
+                        context.dataflow(),
+                        context.getSettings(),
+                        context.getStepIntervalMillis(),
+                        timer,
+                        context::announceMessage)
+                : null;
         reporter = new ProgressReporter(
                 context,
                 sequencer != null
@@ -103,6 +120,7 @@ final class RunningTask {
     TaskStatus sampleStatus() {
         runner.measureState(stateMonitor);
         Map<TaskMetric, Long> metrics = new EnumMap<>(context.metrics());
+        metrics.putAll(sink.getMetrics());
         metrics.put(TaskMetric.FETCH_WAIT_MILLIS, reader.getFetchWaitMillis());
         metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
         metrics.put(TaskMetric.BUFFERED_BYTES, reader.getBuffer().getBufferedBytes());

@@ -1,8 +1,11 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.Position;
+import io.bullpen.environment.Scope;
 import io.bullpen.plan.logical.TimeRequirements;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
@@ -12,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +30,12 @@ final class Sequencer {
     /** A stage cannot be preempted, so a catch-up dataflow takes shorter steps than the primary that it delays. */
     private static final int CATCH_UP_BUDGET_DIVISOR = 4;
 
-    private final TaskContext context;
+    private final Scope scope;
+    private final DataflowEntry dataflow;
+    private final TaskSettings settings;
+    private final Consumer<TaskMessage.StepStart> announcer;
     private final int intervalMillis;
-    private final CheckpointCollector checkpoints;
+    private final CheckpointTimer checkpoints;
 
     private final NavigableSet<Position> committedPositions = new TreeSet<>();
     private final RowBudget rowBudget;
@@ -59,39 +66,54 @@ final class Sequencer {
     /** Identifies a plan and the versions of the reference tables that it joins. */
     private record PlanVersion(List<Integer> queryIds, PlanChoices choices, long referenceChangeCount) {}
 
-    Sequencer(TaskContext context, CheckpointCollector checkpoints) {
-        this.context = context;
+    /**
+     * Continues from the recovery of the active generation of {@code dataflow}.
+     *
+     * @param intervalMillis the least time between steps without a backlog
+     */
+    Sequencer(
+            Scope scope,
+            DataflowEntry dataflow,
+            TaskSettings settings,
+            int intervalMillis,
+            CheckpointTimer checkpoints,
+            Consumer<TaskMessage.StepStart> announcer) {
+        this.scope = scope;
+        this.dataflow = dataflow;
+        this.settings = settings;
+        this.announcer = announcer;
         this.checkpoints = checkpoints;
-        intervalMillis = context.getStepIntervalMillis();
-        rowBudget = new RowBudget(context.getSettings());
-        spanBudget = new SpanBudget(context.getSettings().maxStepBytes());
-        lastEnd = context.getCheckpoint().position();
-        nextStepMillis = context.scope().getElapsedMillis();
-        committedPositions.addAll(context.generation().recovery().outputs().positions());
+        this.intervalMillis = intervalMillis;
+        rowBudget = new RowBudget(settings);
+        spanBudget = new SpanBudget(settings.maxStepBytes());
+        Generation.Recovery recovery =
+                Objects.requireNonNull(dataflow.generation()).recovery();
+        lastEnd = recovery.checkpoint().position();
+        nextStepMillis = scope.getElapsedMillis();
+        committedPositions.addAll(recovery.outputs().positions());
     }
 
     void start() {
 
         // A checkpoint can become due while no task has anything to report.
-        context.scope().schedulePeriodically(intervalMillis, this::tryStartStep);
+        scope.schedulePeriodically(intervalMillis, this::tryStartStep);
     }
 
     void onCatalog(Catalog newCatalog) {
         planOutdated |= lastStep > 0 && !computePlanVersion(newCatalog).equals(computePlanVersion(catalog));
         catalog = newCatalog;
-        stop = Position.atTime(catalog.findStopNanos(context.id().dataflowId()));
-        catalog.listQueries(context.id().dataflowId())
+        stop = Position.atTime(catalog.findStopNanos(dataflow.id()));
+        catalog.listQueries(dataflow.id())
                 .forEach(entry -> catalog.findFailure(entry.topic())
                         .ifPresent(failure -> committedPositions.addAll(failure.positions())));
-        cutTimes = catalog.listCutTimes(context.id().dataflowId());
-        suspensionTimes = catalog.listQueries(context.id().dataflowId()).stream()
+        cutTimes = catalog.listCutTimes(dataflow.id());
+        suspensionTimes = catalog.listQueries(dataflow.id()).stream()
                 .filter(entry -> entry.transfer().savedAtEnd())
                 .map(QueryEntry::endNanos)
                 .collect(Collectors.toSet());
-        TimeRequirements requirements =
-                TimeRequirements.combine(catalog.listQueries(context.id().dataflowId()).stream()
-                        .map(entry -> entry.query().plan().getTimeRequirements())
-                        .toList());
+        TimeRequirements requirements = TimeRequirements.combine(catalog.listQueries(dataflow.id()).stream()
+                .map(entry -> entry.query().plan().getTimeRequirements())
+                .toList());
         checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
         spanBudget.setEnabled(requirements.hasOverlappingWindows());
         requiresWholeTimestamps = requirements.requiresWholeTimestamps();
@@ -117,10 +139,10 @@ final class Sequencer {
     }
 
     private PlanVersion computePlanVersion(Catalog source) {
-        List<StandingQuery> queries = source.listRunningQueries(context.id().dataflowId(), lastEnd.timeNanos());
+        List<StandingQuery> queries = source.listRunningQueries(dataflow.id(), lastEnd.timeNanos());
         return new PlanVersion(
                 queries.stream().map(StandingQuery::id).toList(),
-                source.getPlan(context.id().dataflowId()).getChoices(lastEnd.timeNanos()),
+                source.getPlan(dataflow.id()).getChoices(lastEnd.timeNanos()),
                 source.listJoinedTables(queries).stream()
                         .flatMap(table -> table.changes().stream())
                         .filter(change -> change.timeNanos() <= lastEnd.timeNanos())
@@ -145,7 +167,7 @@ final class Sequencer {
         Position boundary = findNextBoundary();
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
-        } else if (backlogged || passesWholeSecond(limit) || context.scope().getElapsedMillis() >= nextStepMillis) {
+        } else if (backlogged || passesWholeSecond(limit) || scope.getElapsedMillis() >= nextStepMillis) {
             // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
             startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
         }
@@ -175,7 +197,7 @@ final class Sequencer {
 
     /** A pending merge and a suspension need a checkpoint at once. */
     private boolean isCheckpointDue(Position end) {
-        if (holdsSuspendedState || (end.equals(stop) && !context.dataflow().primary())) {
+        if (holdsSuspendedState || (end.equals(stop) && !dataflow.primary())) {
             return checkpoints.isDue(end, 0);
         }
         return checkpoints.isDue(
@@ -184,9 +206,8 @@ final class Sequencer {
 
     /** A cut since the last checkpoint limits the interval, because statements wait for dropped queries to be removed. */
     private long getCheckpointIntervalMillis(Position end) {
-        long defaultMillis = context.getSettings().checkpointIntervalMillis();
-        Long optionNanos =
-                catalog.getStream(context.dataflow().table()).timing().checkpointIntervalNanos();
+        long defaultMillis = settings.checkpointIntervalMillis();
+        Long optionNanos = catalog.getStream(dataflow.table()).timing().checkpointIntervalNanos();
         long intervalMillis = optionNanos == null ? defaultMillis : TimeUnit.NANOSECONDS.toMillis(optionNanos);
         Long lastCutNanos = cutTimes.floor(end.timeNanos());
         boolean passedCut =
@@ -208,11 +229,11 @@ final class Sequencer {
         lastStep++;
         spanBudget.startStep(lastStep, lastEnd, end);
         lastEnd = end;
-        int nextRowBudget = Math.ceilDiv(
-                rowBudget.startStep(lastStep, full), context.dataflow().primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
-        context.announceMessage(
+        int nextRowBudget =
+                Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
+        announcer.accept(
                 new TaskMessage.StepStart(lastStep, end, catalog.version(), checkpoint, planChange, nextRowBudget));
-        nextStepMillis = context.scope().getElapsedMillis() + intervalMillis;
-        context.scope().schedule(intervalMillis, this::tryStartStep);
+        nextStepMillis = scope.getElapsedMillis() + intervalMillis;
+        scope.schedule(intervalMillis, this::tryStartStep);
     }
 }

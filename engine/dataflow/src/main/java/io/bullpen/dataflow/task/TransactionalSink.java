@@ -1,16 +1,20 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +30,11 @@ import org.slf4j.LoggerFactory;
  */
 final class TransactionalSink {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionalSink.class);
-    private final TaskContext context;
+    private final TaskId id;
+    private final Namespace namespace;
+    private final Scope scope;
+    private final long maxPendingBytes;
+    private final Map<TaskMetric, Long> metrics = new EnumMap<>(TaskMetric.class);
     private final LogWriter writer;
     private final Runnable commitListener;
     private final Map<Integer, String> topicsByQuery = new HashMap<>();
@@ -52,12 +60,23 @@ final class TransactionalSink {
         boolean storesReadPositions;
     }
 
-    TransactionalSink(TaskContext context, LogWriter writer, Runnable commitListener) {
-        this.context = context;
+    /** Starts at position {@code start}, and is full when more than {@code maxPendingBytes} wait for a commit to begin. */
+    TransactionalSink(
+            TaskId id,
+            Namespace namespace,
+            Scope scope,
+            LogWriter writer,
+            Position start,
+            long maxPendingBytes,
+            Runnable commitListener) {
+        this.id = id;
+        this.namespace = namespace;
+        this.scope = scope;
+        this.maxPendingBytes = maxPendingBytes;
         this.writer = writer;
         this.commitListener = commitListener;
-        counter = new OutputCounter(context.scope());
-        position = context.getCheckpoint().position();
+        counter = new OutputCounter(scope);
+        position = start;
         committedPosition = position;
     }
 
@@ -72,7 +91,7 @@ final class TransactionalSink {
         for (TaskGraph.OutputChunk chunk : chunks) {
             counter.countChunk(chunk);
             if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
-                addChunk(new RecordChunk(context.host().getNamespace().getErrorPartition(), chunk.records()));
+                addChunk(new RecordChunk(namespace.getErrorPartition(), chunk.records()));
                 next.errorRowCount += chunk.rowCount();
             } else {
                 String topic = Objects.requireNonNull(topicsByQuery.get(chunk.queryId()));
@@ -114,26 +133,25 @@ final class TransactionalSink {
             finishCommit(transaction, end);
             return;
         }
-        TaskId id = context.id();
         RowCounts rowCounts = counter.copyCounts();
         PositionLog.Progress progress = new PositionLog.WriterProgress(
                 id.generation(), id.index(), end, sideOutputOffsets, readPositions, rowCounts);
-        transaction.chunks.add(PositionLog.encodeProgress(context.host().getNamespace(), id.dataflowId(), progress));
+        transaction.chunks.add(PositionLog.encodeProgress(namespace, id.dataflowId(), progress));
         committing = true;
-        commitStartMillis = context.scope().getElapsedMillis();
-        context.scope().whenDone(writer.commit(List.copyOf(transaction.chunks)), _ -> {
+        commitStartMillis = scope.getElapsedMillis();
+        scope.whenDone(writer.commit(List.copyOf(transaction.chunks)), _ -> {
             committing = false;
             committedRowCounts = rowCounts;
-            context.addToMetric(TaskMetric.COMMITS, 1);
-            long durationMillis = context.scope().getElapsedMillis() - commitStartMillis;
-            context.metrics().put(TaskMetric.LAST_COMMIT_MILLIS, durationMillis);
+            addToMetric(TaskMetric.COMMITS, 1);
+            long durationMillis = scope.getElapsedMillis() - commitStartMillis;
+            metrics.put(TaskMetric.LAST_COMMIT_MILLIS, durationMillis);
             LOGGER.debug(
                     "task={} commit_steps={} bytes={} duration={} end={}",
                     id.index(),
                     transaction.stepCount,
                     transaction.byteCount,
                     durationMillis,
-                    context.scope().getEpochMillis());
+                    scope.getEpochMillis());
             finishCommit(transaction, end);
         });
         // The writer keeps a compressed copy, so the rows need not stay in memory twice during a slow commit.
@@ -145,11 +163,15 @@ final class TransactionalSink {
      * large one would stop all tasks, and this writer, which is the bottleneck, would then wait for its next rows.
      */
     boolean isFull() {
-        return next.byteCount > 2 * context.getSettings().maxStepBytes();
+        return next.byteCount > maxPendingBytes;
     }
 
     long getUncommittedBytes() {
         return uncommittedBytes;
+    }
+
+    Map<TaskMetric, Long> getMetrics() {
+        return Collections.unmodifiableMap(metrics);
     }
 
     Position getCommittedPosition() {
@@ -165,7 +187,11 @@ final class TransactionalSink {
     }
 
     long getCommitWaitMillis() {
-        return committing ? context.scope().getElapsedMillis() - commitStartMillis : 0;
+        return committing ? scope.getElapsedMillis() - commitStartMillis : 0;
+    }
+
+    private void addToMetric(TaskMetric metric, long amount) {
+        metrics.merge(metric, amount, Long::sum);
     }
 
     private void addChunk(RecordChunk chunk) {
@@ -177,9 +203,9 @@ final class TransactionalSink {
     private void finishCommit(Transaction transaction, Position end) {
         committedPosition = end;
         uncommittedBytes -= transaction.byteCount;
-        context.addToMetric(TaskMetric.OUTPUT_BYTES, transaction.byteCount);
-        context.addToMetric(TaskMetric.ERROR_ROWS, transaction.errorRowCount);
-        context.addToMetric(TaskMetric.OUTPUT_ROWS, transaction.resultRowCount);
+        addToMetric(TaskMetric.OUTPUT_BYTES, transaction.byteCount);
+        addToMetric(TaskMetric.ERROR_ROWS, transaction.errorRowCount);
+        addToMetric(TaskMetric.OUTPUT_ROWS, transaction.resultRowCount);
         transaction.committed.complete(null);
         flush();
         commitListener.run();

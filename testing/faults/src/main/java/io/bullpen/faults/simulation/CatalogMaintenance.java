@@ -4,7 +4,6 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.environment.Scope;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.util.Collections;
@@ -26,10 +25,9 @@ final class CatalogMaintenance {
         this.simulator = simulator;
         this.cluster = cluster;
         SimulatedProcess process = new SimulatedProcess(simulator);
-        Scope scope = new Scope(process.createThread(), failure -> {
-            throw new AssertionError("the catalog's follower failed", failure);
-        });
-        follower = new CatalogLog(cluster.getLog().connect(process), Namespace.DEFAULT, scope, listener);
+
+        follower =
+                new CatalogLog(cluster.getLog().connect(process), Namespace.DEFAULT, process.createScope(), listener);
         follower.start();
     }
 
