@@ -13,7 +13,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.runtime.stateless.LookupJoinOperator;
+import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -88,10 +88,11 @@ final class SampleColumns {
         var outerJoin = new PhysicalOperator.LookupJoin(join.table(), join.keys(), join.columnNames(), true);
         for (int batch = 0; batch < batches.size(); batch++) {
             ExpressionScope scope = createScope(batch);
+            ExpressionScope output = scope.deriveScope(scope);
+            scope.addConsumer(FilterOperator.ofJoin(outerJoin, table, scope, output));
             VectorCopier copier = new VectorCopier();
-            LookupJoinOperator operator = new LookupJoinOperator(outerJoin, table, scope, copier);
-            joined.forEach(column -> copier.readers.add(operator.bindOutput(column)));
-            scope.addConsumer(operator);
+            joined.forEach(column -> copier.readers.add(output.bind(column)));
+            output.addConsumer(copier);
             scope.acceptBatch(getBatchSize(batch));
             for (int index = 0; index < joined.size(); index++) {
                 batches.get(batch).put(joined.get(index).name(), copier.copies.get(index));
@@ -127,8 +128,7 @@ final class SampleColumns {
 
     private ExpressionScope createScope(int batch) {
         return new ExpressionScope(
-                column -> () -> Objects.requireNonNull(batches.get(batch).get(((ColumnReference) column).name())),
-                List.of());
+                column -> () -> Objects.requireNonNull(batches.get(batch).get(((ColumnReference) column).name())));
     }
 
     private int getBatchSize(int batch) {

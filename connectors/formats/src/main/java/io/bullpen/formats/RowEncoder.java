@@ -7,7 +7,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RecordLoopGenerator.Part;
 import io.bullpen.plan.table.DataFormat;
-import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.RowMask;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -91,20 +91,14 @@ public final class RowEncoder {
         return (leadingFields, rowCount, prefixes) -> {
             prefixes.beginBatch();
             prefixes.finishBatch(range.encodeRows(
-                    leadingFields,
-                    RowSelector.Selection.listAllRows(),
-                    rowCount,
-                    null,
-                    prefixes.targets,
-                    prefixes,
-                    null));
+                    leadingFields, RowMask.listAllRows(), rowCount, null, prefixes.targets, prefixes, null));
         };
     }
 
     public SuffixEncoder createSuffixEncoder(int leadingColumnCount) {
         FieldRange range = selectFields(Part.SUFFIX, keyCount + leadingColumnCount, writers.length);
-        return (prefixes, prefixRows, columns, rowCount, partitions, targets) -> range.encodeRows(
-                columns, RowSelector.Selection.listAllRows(), rowCount, partitions, targets, prefixes, prefixRows);
+        return (prefixes, prefixRows, columns, rowCount, partitions, targets) ->
+                range.encodeRows(columns, RowMask.listAllRows(), rowCount, partitions, targets, prefixes, prefixRows);
     }
 
     private FieldRange selectFields(Part part, int first, int end) {

@@ -1,6 +1,7 @@
 package io.bullpen.runtime;
 
 import io.bullpen.data.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** Access to one column of an operator's current batch. */
 @FunctionalInterface
@@ -16,5 +17,15 @@ public interface ColumnReader {
     /** Returns true if {@link #gatherRows} does not compute the whole column. */
     default boolean canSkipRows() {
         return false;
+    }
+
+    /** Returns true if {@link #readEstimates} is usually cheaper than {@link #read}. It implies {@link #canSkipRows}. */
+    default boolean canEstimate() {
+        return false;
+    }
+
+    /** Returns null if the current batch has no estimates. */
+    default @Nullable Estimates readEstimates() {
+        return null;
     }
 }

@@ -12,4 +12,9 @@ public interface InputBinder {
     default BufferPool getPool() {
         return new BufferPool();
     }
+
+    /** Every input of an operator has an origin. A binder that only resolves the columns of a scope has none. */
+    default Origin getOrigin() {
+        throw new UnsupportedOperationException(getClass() + " is not the input of an operator");
+    }
 }

@@ -4,8 +4,8 @@ import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.over.SliceBoundaries;
 import java.util.HashMap;
@@ -58,7 +58,7 @@ final class BoundaryStages {
      * @param needsAllRows false if only tails follow the copy
      */
     void addStatelessCopy(
-            PhysicalNode node, boolean needsAllRows, BiFunction<NodeOutput, BatchConsumer, Operator> factory) {
+            PhysicalNode node, boolean needsAllRows, BiFunction<NodeOutput, ExpressionScope, Operator> factory) {
         NodeOutput input = needsAllRows ? getFirstStageInput(node) : selectSlicedInput(node);
         NodeOutput output = input.deriveOutput(node.operator());
         stages.addOperator(input, factory.apply(input, output.getScope()), output);

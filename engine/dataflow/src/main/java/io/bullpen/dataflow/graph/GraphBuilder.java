@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -14,9 +15,7 @@ import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.over.OverOperator;
-import io.bullpen.runtime.stateless.ErrorFreeSelector;
 import io.bullpen.runtime.stateless.FilterOperator;
-import io.bullpen.runtime.stateless.LookupJoinOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.stateless.RowNumberOperator;
 import io.bullpen.runtime.window.PaneAggregateOperator;
@@ -167,9 +166,9 @@ final class GraphBuilder {
             pathsByQuery.put(result.query().id(), path);
             profiler.addNode(node, input, () -> 0);
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
-            RowErrorListener listener = ResultSizeLimit.listStrings(result).isEmpty()
-                    ? bindErrorListener(node, input, result.columns())
-                    : ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()));
+            boolean canFail = !ResultSizeLimit.listStrings(result).isEmpty()
+                    || result.columns().stream().anyMatch(input.getLineage()::canFail);
+            RowErrorListener listener = bindErrorListener(node, input.getScope(), canFail);
             SharedPrefixes.View shared = outputSharing.findView(input, result);
             input.getScope()
                     .addConsumer(guard.guardConsumer(
@@ -226,20 +225,10 @@ final class GraphBuilder {
         }
     }
 
-    private Operator createOperator(PhysicalNode node, NodeOutput input, BatchConsumer downstream) {
+    private Operator createOperator(PhysicalNode node, NodeOutput input, ExpressionScope downstream) {
         ExpressionScope scope = input.getScope();
         return switch (node.operator()) {
-            case PhysicalOperator.Filter(Expression predicate) -> {
-                RowErrorListener listener = bindErrorListener(node, input, List.of(predicate));
-                yield new FilterOperator(scope, scope.bindPredicate(predicate, listener), downstream);
-            }
-            case PhysicalOperator.ErrorFilter(List<Expression> checked) -> {
-                RowErrorListener listener = bindErrorListener(node, input, checked);
-                yield new FilterOperator(scope, new ErrorFreeSelector(checked, scope, listener), downstream);
-            }
-            case PhysicalOperator.LookupJoin join ->
-                new LookupJoinOperator(
-                        join, lookupTables.computeIfAbsent(join.table(), this::loadTable), scope, downstream);
+            case PhysicalOperator.RowWise plan -> createFilter(node, plan, input, downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
                 new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
@@ -249,6 +238,27 @@ final class GraphBuilder {
             case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " cannot be an inner node of a plan");
+        };
+    }
+
+    private Operator createFilter(
+            PhysicalNode node, PhysicalOperator.RowWise plan, NodeOutput input, ExpressionScope output) {
+        ExpressionScope scope = input.getScope();
+        return switch (plan) {
+            case PhysicalOperator.Filter(Expression predicate) -> {
+                // FALSE AND error is FALSE, so a predicate that can fail is evaluated as a whole.
+                boolean canFail = input.getLineage().canFail(predicate);
+                yield FilterOperator.ofPredicates(
+                        canFail ? List.of(predicate) : Expressions.splitConjuncts(predicate),
+                        scope,
+                        output,
+                        bindErrorListener(node, scope.getOriginScope(), canFail));
+            }
+            case PhysicalOperator.ErrorFilter(List<Expression> checked) ->
+                FilterOperator.ofErrorChecks(
+                        checked, scope, output, bindErrorListener(node, scope.getOriginScope(), true));
+            case PhysicalOperator.LookupJoin join ->
+                FilterOperator.ofJoin(join, lookupTables.computeIfAbsent(join.table(), this::loadTable), scope, output);
         };
     }
 
@@ -283,10 +293,10 @@ final class GraphBuilder {
         return loaded != null && loaded.hasRows(rows) ? loaded : new LookupTable(table, rows);
     }
 
-    private RowErrorListener bindErrorListener(PhysicalNode node, NodeOutput input, List<Expression> checked) {
+    private RowErrorListener bindErrorListener(PhysicalNode node, ExpressionScope scope, boolean canFail) {
         // Binding a row's position adds it to the exchanges upstream, so it is done only where an error can occur.
-        return checked.stream().anyMatch(input.getLineage()::canFail)
-                ? ErrorOutput.bindListener(input.getScope(), getErrorOutputs(node.id()))
+        return canFail
+                ? ErrorOutput.bindListener(scope, getErrorOutputs(node.id()))
                 : (_, error) -> {
                     throw new IllegalStateException(
                             "node %s yielded %s, expected no error".formatted(node.id(), error));

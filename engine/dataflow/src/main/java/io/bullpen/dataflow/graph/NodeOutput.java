@@ -9,7 +9,6 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.ExpressionScope;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -35,25 +34,21 @@ final class NodeOutput {
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
         ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
-        return new NodeOutput(
-                0,
-                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn),
-                binder -> new ExpressionScope(binder, List.of()));
+        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), ExpressionScope::new);
     }
 
     /** Returns the output of an {@code operator} that consumes these rows. */
     NodeOutput deriveOutput(PhysicalOperator operator) {
-        List<Expression> precomputed =
-                operator instanceof PhysicalOperator.ErrorFilter filter ? filter.expressions() : List.of();
+
         return new NodeOutput(
                 operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
                 lineage.deriveAfter(operator),
-                binder -> scope.deriveScope(binder, precomputed));
+                scope::deriveScope);
     }
 
     /** Returns an output with the same columns, whose consumers run {@code stageOffset} stages later. */
     NodeOutput deriveCopy(int stageOffset) {
-        return new NodeOutput(stageIndex + stageOffset, lineage, binder -> scope.deriveScope(binder, List.of()));
+        return new NodeOutput(stageIndex + stageOffset, lineage, scope::deriveScope);
     }
 
     /** Sets what resolves the node's columns, before any consumer binds one. */

@@ -7,11 +7,14 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Origin;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The input and the downstream of a stateful operator. They can be replaced, so the operator can outlive its plan. */
 final class OperatorLinks implements InputBinder, BatchConsumer {
@@ -32,6 +35,11 @@ final class OperatorLinks implements InputBinder, BatchConsumer {
     @Override
     public BufferPool getPool() {
         return input.getScope().getPool();
+    }
+
+    @Override
+    public Origin getOrigin() {
+        return input.getScope().getOrigin();
     }
 
     @Override
@@ -72,6 +80,16 @@ final class OperatorLinks implements InputBinder, BatchConsumer {
         @Override
         public boolean canSkipRows() {
             return reader.canSkipRows();
+        }
+
+        @Override
+        public boolean canEstimate() {
+            return reader.canEstimate();
+        }
+
+        @Override
+        public @Nullable Estimates readEstimates() {
+            return reader.readEstimates();
         }
     }
 }

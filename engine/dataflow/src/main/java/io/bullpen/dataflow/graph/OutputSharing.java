@@ -11,11 +11,10 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.runtime.expression.RowSelector;
 import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.stateless.FilterOperator;
-import io.bullpen.runtime.stateless.LookupJoinOperator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the outputs of a graph under construction that can use the same encoder, router or {@link SharedPrefixes}. */
 final class OutputSharing {
-    private final Map<NodeOutput, Origin> origins = new HashMap<>();
+    private final Map<ExpressionScope, Ancestor> ancestors = new HashMap<>();
     private final Map<Layout, SharedPrefixes> prefixesByLayout = new HashMap<>();
 
     /** Queries run one after another, so they share these objects, which then stay in the cache. */
@@ -42,15 +41,19 @@ final class OutputSharing {
      * @param rows supplies the index in {@code scope} of each of the node's rows; null if the node has all of them
      * @param addedColumns the names of the node's columns that do not come from {@code scope}
      */
-    private record Origin(ExpressionScope scope, @Nullable Supplier<int[]> rows, List<String> addedColumns) {
-        Origin addColumns(Stream<String> names) {
-            return new Origin(
+    private record Ancestor(ExpressionScope scope, @Nullable Supplier<int[]> rows, List<String> addedColumns) {
+        Ancestor addColumns(Stream<String> names) {
+            return new Ancestor(
                     scope, rows, Stream.concat(addedColumns.stream(), names).toList());
         }
 
-        Origin selectRows(Supplier<int[]> selection, ExpressionScope selectedScope) {
-            return new Origin(
-                    scope, rows == null ? selection : composeSelections(rows, selection, selectedScope), addedColumns);
+        /** {@code originRows} is the {@code rows} of the origin of {@code selectedScope}. */
+        Ancestor selectRows(@Nullable Supplier<int[]> originRows, ExpressionScope selectedScope) {
+            Supplier<int[]> selection = selectedScope.getOrigin()::readRows;
+            return new Ancestor(
+                    scope,
+                    originRows == null ? selection : composeSelections(originRows, selection, selectedScope),
+                    addedColumns);
         }
 
         boolean providesColumn(Expression expression) {
@@ -68,39 +71,41 @@ final class OutputSharing {
 
     /** Takes note of a node, before any of its consumers. */
     void addOperator(PhysicalNode node, NodeOutput input, Operator operator, NodeOutput output) {
-        Origin origin = getOrigin(input);
-        if (operator instanceof FilterOperator filter) {
-            origins.put(output, origin.selectRows(filter::getSelectedRows, output.getScope()));
-        } else if (operator instanceof LookupJoinOperator join
-                && node.operator() instanceof PhysicalOperator.LookupJoin plan) {
-            Origin matched = origin.selectRows(join::getSelectedRows, output.getScope());
-            origins.put(output, matched.addColumns(plan.columnNames().stream()));
+        Ancestor ancestor = getAncestor(input.getScope());
+        if (operator instanceof FilterOperator) {
+            Ancestor selected = ancestor.selectRows(
+                    getAncestor(output.getScope().getOriginScope()).rows(), output.getScope());
+            ancestors.put(
+                    output.getScope(),
+                    node.operator() instanceof PhysicalOperator.LookupJoin plan
+                            ? selected.addColumns(plan.columnNames().stream())
+                            : selected);
         } else if (operator instanceof OverOperator over
                 && over.preservesBatches()
                 && node.operator() instanceof PhysicalOperator.Over plan) {
             Stream<String> names = plan.calls().stream()
                     .map(started -> started.call().aggregate().name());
-            origins.put(output, origin.addColumns(names));
+            ancestors.put(output.getScope(), ancestor.addColumns(names));
         }
     }
 
-    /** Returns null if the key or the first column of {@code plan} is computed after the origin of its rows. */
+    /** Returns null if the key or the first column of {@code plan} is computed after the ancestor of its rows. */
     SharedPrefixes.@Nullable View findView(NodeOutput input, PhysicalOperator.Output plan) {
-        Origin origin = getOrigin(input);
-        int columnCount =
-                (int) plan.columns().stream().takeWhile(origin::providesColumn).count();
-        if (columnCount == 0 || !plan.keys().stream().allMatch(origin::providesColumn)) {
+        Ancestor ancestor = getAncestor(input.getScope());
+        int columnCount = (int)
+                plan.columns().stream().takeWhile(ancestor::providesColumn).count();
+        if (columnCount == 0 || !plan.keys().stream().allMatch(ancestor::providesColumn)) {
             return null;
         }
         var layout = new Layout(
-                origin.scope(),
+                ancestor.scope(),
                 plan.keys(),
                 plan.columns().subList(0, columnCount),
                 plan.query().plan().columns().subList(0, columnCount),
                 plan.query().format());
         SharedPrefixes prefixes = prefixesByLayout.computeIfAbsent(
-                layout, _ -> new SharedPrefixes(plan, columnCount, origin.scope(), getEncoder(plan)));
-        Supplier<int[]> rows = Objects.requireNonNullElse(origin.rows(), RowSelector.Selection::listAllRows);
+                layout, _ -> new SharedPrefixes(plan, columnCount, ancestor.scope(), getEncoder(plan)));
+        Supplier<int[]> rows = Objects.requireNonNullElse(ancestor.rows(), RowMask::listAllRows);
         return prefixes.new View(plan, input.getScope(), getEncoder(plan), rows);
     }
 
@@ -120,8 +125,8 @@ final class OutputSharing {
         return routers.computeIfAbsent(routing, Router::new);
     }
 
-    private Origin getOrigin(NodeOutput input) {
-        return origins.getOrDefault(input, new Origin(input.getScope(), null, List.of()));
+    private Ancestor getAncestor(ExpressionScope scope) {
+        return ancestors.getOrDefault(scope, new Ancestor(scope, null, List.of()));
     }
 
     private static Supplier<int[]> composeSelections(

@@ -3,7 +3,8 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
-import io.bullpen.runtime.stateless.LookupJoinOperator;
+import io.bullpen.runtime.stateless.FilterOperator;
+import io.bullpen.runtime.stateless.InnerJoinFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The operators between the scan and a plan node that have state or drop rows, and the last exchange. */
 record QueryPath(
         List<StatefulOperator> statefulOperators,
-        List<LookupJoinOperator> joins,
+        List<InnerJoinFilter> joins,
         @Nullable ExchangeOperator lastExchange) {
     static final QueryPath EMPTY = new QueryPath(List.of(), List.of(), null);
 
@@ -24,10 +25,11 @@ record QueryPath(
                                 .toList(),
                         joins,
                         lastExchange);
-            case LookupJoinOperator join ->
+            case FilterOperator filter
+            ->
                 new QueryPath(
                         statefulOperators,
-                        Stream.concat(joins.stream(), Stream.of(join)).toList(),
+                        Stream.concat(joins.stream(), Stream.ofNullable(filter.findInnerJoin())).toList(),
                         lastExchange);
             case ExchangeOperator exchange -> new QueryPath(statefulOperators, joins, exchange);
             default -> this;
@@ -46,7 +48,7 @@ record QueryPath(
                 stateBytes,
                 stateShareBytes,
                 joins.stream()
-                        .map(LookupJoinOperator::sampleDroppedRows)
+                        .map(InnerJoinFilter::sampleDroppedRows)
                         .filter(dropped -> dropped.rowCount() > 0)
                         .toList());
     }

@@ -10,9 +10,10 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.expression.RowSelector;
 import io.bullpen.runtime.stateless.ErrorFreeSelector;
+import io.bullpen.runtime.stateless.SelectedRows;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ final class ResultOutput implements BatchConsumer {
     private final int partitionCount;
     private final BoundColumns keys;
     private final BoundColumns columns;
-    private final RowSelector errorFreeRows;
+    private final ErrorFreeSelector errorFreeRows;
     private final ResultSizeLimit sizeLimit;
     private final RowErrorListener errorListener;
     private final BoundColumns routingKeys;
@@ -58,14 +59,13 @@ final class ResultOutput implements BatchConsumer {
     public void acceptBatch(int rowCount) {
         ByteWriter[] writers = buffers.openWriters();
         if (shared != null && shared.tryBeginBatch(rowCount)) {
-            int[] partitions = assignPartitions(RowSelector.Selection.listAllRows(), rowCount, rowCount);
+            int[] partitions = assignPartitions(RowMask.listAllRows(), rowCount, rowCount);
             shared.appendRecords(rowCount, partitions, writers);
             return;
         }
-        RowSelector.Selection selection =
-                sizeLimit.removeOversizedRows(errorFreeRows.selectRows(rowCount), rowCount, errorListener);
+        SelectedRows selection = sizeLimit.removeOversizedRows(errorFreeRows.selectRows(rowCount), errorListener);
         int count = selection.count();
-        int[] rows = selection.listRows(rowCount);
+        int[] rows = selection.rows();
         int[] partitions = assignPartitions(rows, count, rowCount);
         encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
     }

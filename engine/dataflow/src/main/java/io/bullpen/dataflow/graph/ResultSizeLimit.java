@@ -9,7 +9,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.stateless.SelectedRows;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,14 +40,13 @@ final class ResultSizeLimit {
     }
 
     /** Returns the rows of {@code selection} that are within the limit, and reports the others. */
-    RowSelector.Selection removeOversizedRows(
-            RowSelector.Selection selection, int rowCount, RowErrorListener errorListener) {
+    SelectedRows removeOversizedRows(SelectedRows selection, RowErrorListener errorListener) {
         if (!canBeExceeded()) {
             return selection;
         }
         Vector[] columns = strings.readVectors();
-        int[] rows = selection.listRows(rowCount);
-        keptRows = IntArrays.grow(keptRows, rowCount, 0);
+        int[] rows = selection.rows();
+        keptRows = IntArrays.grow(keptRows, selection.count(), 0);
         int keptCount = 0;
         for (int i = 0; i < selection.count(); i++) {
             if (countBytes(columns, rows[i]) > StandingQuery.MAX_RESULT_STRING_BYTES) {
@@ -56,7 +55,7 @@ final class ResultSizeLimit {
                 keptRows[keptCount++] = rows[i];
             }
         }
-        return new RowSelector.Selection(keptRows, keptCount);
+        return new SelectedRows(keptRows, keptCount);
     }
 
     private static long countBytes(Vector[] columns, int row) {

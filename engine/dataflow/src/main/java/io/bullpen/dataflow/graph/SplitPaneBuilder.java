@@ -3,8 +3,8 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +26,7 @@ final class SplitPaneBuilder {
     /** Creates the operator that runs {@code plan}. */
     @FunctionalInterface
     interface OperatorFactory {
-        Operator createOperator(PhysicalOperator plan, NodeOutput input, BatchConsumer downstream);
+        Operator createOperator(PhysicalOperator plan, NodeOutput input, ExpressionScope downstream);
     }
 
     SplitPaneBuilder(StageList stages, OperatorFactory factory) {

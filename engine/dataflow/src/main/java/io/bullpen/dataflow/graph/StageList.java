@@ -1,9 +1,10 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StageLink;
-import io.bullpen.runtime.stateless.FilterOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -44,9 +45,7 @@ final class StageList {
         }
         input.getScope().addConsumer(guard.guardConsumer(operator));
         stages.get(input.getStageIndex()).addListener(guard.guardListener(operator));
-        output.setSource(expression -> operator instanceof FilterOperator filter
-                ? filter.bindSelected(expression)
-                : operator.bindOutput((ColumnReference) expression));
+        output.setSource(expression ->  operator.bindOutput((ColumnReference) expression));
     }
 
     /** Returns the rows of {@code input} in the stage that is {@code stageOffset} later. */
@@ -61,12 +60,12 @@ final class StageList {
     /** Returns the batches of {@code input} during which {@code condition} is true, without copying them. */
     NodeOutput addBatchFilter(NodeOutput input, BooleanSupplier condition) {
         NodeOutput output = input.deriveCopy(0);
+        BatchConsumer selector = output.getScope().selectRowsOf(input.getScope(), List.of());
         input.getScope().addConsumer(rowCount -> {
             if (condition.getAsBoolean()) {
-                output.getScope().acceptBatch(rowCount);
+                selector.acceptBatch(rowCount);
             }
         });
-        output.setSource(input.getScope());
         return output;
     }
 }

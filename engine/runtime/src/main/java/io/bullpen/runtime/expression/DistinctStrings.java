@@ -9,7 +9,7 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.state.StringInterner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -24,8 +24,7 @@ final class DistinctStrings {
     private final ColumnReader column;
     private final Supplier<int[]> batchValueIds;
     private final Vector newValues = new Vector(SqlType.VARCHAR);
-    private final ExpressionScope newValueScope =
-            new ExpressionScope(_ -> () -> newValues, List.of(), false, new BufferPool());
+    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, Set.of(), new BufferPool());
     /** A key is a mark, or a dictionary code plus {@link #MARK_COUNT}. */
     private final IntArrayList keysByValueId = new IntArrayList();
     /** Holds the ID plus 1, or 0 for a key that has not occurred. */
@@ -49,10 +48,6 @@ final class DistinctStrings {
 
     Cursor openCursor(NewValueListener listener) {
         return new Cursor(listener);
-    }
-
-    Vector readColumn() {
-        return column.read();
     }
 
     /** Binds an expression of the column to the values of the current call to a {@link NewValueListener}. */

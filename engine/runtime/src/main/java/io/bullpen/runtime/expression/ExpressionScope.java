@@ -1,58 +1,95 @@
 package io.bullpen.runtime.expression;
 
 import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Origin;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The expressions over one operator's output. It passes each batch to its consumers, and evaluates an expression when
- * the first of them reads it.
+ * the first of them reads it. The scope after a filter or a join evaluates nothing, and selects rows of its origin.
  */
-public final class ExpressionScope implements InputBinder, BatchConsumer {
+public final class ExpressionScope implements BatchScope, BatchConsumer {
     private final InputBinder source;
-    private final Collection<Expression> precomputed;
-    private final boolean cachesStrings;
+    private final Set<Shortcut> shortcuts;
     private final BufferPool pool;
     private final BufferPool.Borrower borrower;
-
+    private final List<BufferPool.Borrower> activeBorrowers = new ArrayList<>();
     private final Map<Expression, ScopeColumn> columns = new HashMap<>();
-
-    private final Map<Expression, DistinctStrings> distinctStrings = new HashMap<>();
+    private final Map<Object, Object> sharedObjects = new HashMap<>();
     private final Map<Expression, PredicateGroup> openGroups = new HashMap<>();
+    private FilteredRows origin;
     private BatchConsumer[] consumers = {};
     private long batchNumber;
     private int rowCount;
 
-    /** Creates a scope in which {@code source} resolves the columns and the calls in {@code precomputed}. */
-    public ExpressionScope(InputBinder source, Collection<Expression> precomputed) {
-        this(source, precomputed, true, new BufferPool());
+    /** The ways to avoid an evaluation per row. Each evaluates the remaining rows in a scope that lacks it. */
+    enum Shortcut {
+        DISTINCT_STRINGS,
+        ESTIMATES
     }
 
-    ExpressionScope(InputBinder source, Collection<Expression> precomputed, boolean cachesStrings, BufferPool pool) {
+    /** Creates a scope in which {@code source} resolves the columns. */
+    public ExpressionScope(InputBinder source) {
+        this(source, EnumSet.allOf(Shortcut.class), new BufferPool());
+    }
+
+    ExpressionScope(InputBinder source, Set<Shortcut> shortcuts, BufferPool pool) {
         this.source = source;
-        this.precomputed = precomputed;
-        this.cachesStrings = cachesStrings;
+        this.shortcuts = shortcuts;
         this.pool = pool;
         borrower = pool.createBorrower();
+        origin = new FilteredRows(this, null, List.of());
     }
 
     /** Returns the scope of another operator of the same task, which shares the {@link BufferPool}. */
-    public ExpressionScope deriveScope(InputBinder otherSource, Collection<Expression> otherPrecomputed) {
-        return new ExpressionScope(otherSource, otherPrecomputed, cachesStrings, pool);
+    public ExpressionScope deriveScope(InputBinder otherSource) {
+        return new ExpressionScope(otherSource, shortcuts, pool);
+    }
+
+    ExpressionScope deriveExactScope(InputBinder otherSource) {
+        return new ExpressionScope(otherSource, Set.of(Shortcut.DISTINCT_STRINGS), pool);
+    }
+
+    /**
+     * Makes this new scope the rows of {@code input} that pass {@code filters}, which are bound in the input's
+     * {@link #getOriginScope}. Returns the consumer of the input's batches.
+     */
+    public BatchConsumer selectRowsOf(ExpressionScope input, List<RowFilter> filters) {
+        origin = new FilteredRows(input.getOriginScope(), input.origin, filters);
+        return _ -> {
+            if (origin.readRowCount() > 0) {
+                acceptBatch(origin.readRowCount());
+                origin.releaseRows();
+            }
+        };
+    }
+
+    @Override
+    public Origin getOrigin() {
+        return origin;
+    }
+
+    public ExpressionScope getOriginScope() {
+        return origin.getScope();
     }
 
     @Override
@@ -60,9 +97,14 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
         return pool;
     }
 
-    /** Returns the borrower whose buffers are returned after each batch. */
+    @Override
     public BufferPool.Borrower getBorrower() {
         return borrower;
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowCount;
     }
 
     public void addConsumer(BatchConsumer consumer) {
@@ -71,13 +113,12 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
     }
 
     @Override
-    public void acceptBatch(int rowCount) {
-        this.rowCount = rowCount;
-        batchNumber++;
+    public void acceptBatch(int batchRowCount) {
+        beginBatch(batchRowCount);
         for (BatchConsumer consumer : consumers) {
-            consumer.acceptBatch(rowCount);
+            consumer.acceptBatch(batchRowCount);
         }
-        borrower.returnBuffers();
+        finishBatch();
     }
 
     @Override
@@ -85,49 +126,44 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
         return bindColumn(expression);
     }
 
-    ScopeColumn bindColumn(Expression expression) {
-        // Creating a reader binds its arguments, which computeIfAbsent does not allow.
-        ScopeColumn column = columns.get(expression);
-        if (column == null) {
-            column = new ScopeColumn(this, createReader(expression, borrower));
-            columns.put(expression, column);
-        }
-        return column;
+    /** Adds a column that the source lacks. */
+    public void defineColumn(ColumnReference column, ColumnReader reader) {
+        columns.putIfAbsent(column, new ScopeColumn(this, column, reader, pool.createBorrower()));
     }
 
-    /** Returns the distinct values of a VARCHAR expression. */
-    DistinctStrings bindDistinctStrings(Expression expression) {
-        ColumnReader reader = bind(expression);
-        return distinctStrings.computeIfAbsent(
-                expression, _ -> new DistinctStrings(this, reader, borrower.bindIndexArray()));
-    }
-
-    /** Returns a selector of the rows for which {@code predicate} is TRUE. */
-    public RowSelector bindPredicate(Expression predicate, RowErrorListener errorListener) {
-        BufferPool.Borrower conditionBorrower = pool.createBorrower();
-        RowSelector selector = new PredicateSelector(
-                createReader(predicate, conditionBorrower), conditionBorrower, pool, errorListener);
+    /** Returns a filter that keeps the rows for which {@code predicate} is TRUE, and reports its errors. */
+    public RowFilter bindPredicate(Expression predicate, RowErrorListener errorListener) {
+        RowFilter filter = new ColumnFilter(this, predicate, /* predicate= */ true, errorListener);
         ColumnReference column = findOnlyStringColumn(predicate);
-        if (column == null) {
-            return selector;
+        if (column != null) {
+            return findOpenGroup(column, () -> new StringPredicates(this, bindDistinctStrings(column)))
+                    .bindPredicate(predicate, filter);
         }
-        PredicateGroup group = openGroups.get(column);
-        if (group == null || group.isFull()) {
-            group = new PredicateGroup(this, bindDistinctStrings(column));
-            openGroups.put(column, group);
+        ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
+        return threshold == null
+                ? filter
+                : findOpenGroup(threshold.operand(), () -> new ThresholdPredicates(this, threshold.operand()))
+                        .bindPredicate(predicate, filter);
+    }
+
+    /** Returns a filter that removes and reports the rows in which {@code expression} is an error. */
+    public RowFilter bindErrorCheck(Expression expression, RowErrorListener errorListener) {
+        return new ColumnFilter(this, expression, /* predicate= */ false, errorListener);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The key determines the class.
+    public <T> T share(Object key, Supplier<T> factory) {
+        // A factory may share other objects, which computeIfAbsent does not allow.
+        T shared = (T) sharedObjects.get(key);
+        if (shared == null) {
+            shared = factory.get();
+            sharedObjects.put(key, shared);
         }
-        return group.addPredicate(predicate, selector);
+        return shared;
     }
 
-    long getBatchNumber() {
-        return batchNumber;
-    }
-
-    public int getRowCount() {
-        return rowCount;
-    }
-
-    /** Returns a supplier that runs {@code computation} at most once per batch. */
+    @Override
     public <T> Supplier<T> cachePerBatch(Supplier<T> computation) {
         return new Supplier<>() {
             private long cachedBatchNumber;
@@ -144,29 +180,72 @@ public final class ExpressionScope implements InputBinder, BatchConsumer {
         };
     }
 
-    private ColumnReader createReader(Expression expression, BufferPool.Borrower resultBorrower) {
+    void beginBatch(int batchRowCount) {
+        rowCount = batchRowCount;
+        batchNumber++;
+    }
+
+    void finishBatch() {
+        borrower.returnBuffers();
+        while (!activeBorrowers.isEmpty()) {
+            activeBorrowers.removeLast().returnBuffers();
+        }
+    }
+
+    void returnAfterBatch(BufferPool.Borrower columnBorrower) {
+        activeBorrowers.add(columnBorrower);
+    }
+
+    long getBatchNumber() {
+        return batchNumber;
+    }
+
+    ScopeColumn bindColumn(Expression expression) {
+        // Creating a reader binds its arguments, which computeIfAbsent does not allow.
+        ScopeColumn column = columns.get(expression);
+        if (column == null) {
+            BufferPool.Borrower columnBorrower = pool.createBorrower();
+            ColumnReader reader = createReader(expression, columnBorrower.bindVector(expression.type()));
+            column = new ScopeColumn(this, expression, reader, columnBorrower);
+            columns.put(expression, column);
+        }
+        return column;
+    }
+
+    private PredicateGroup findOpenGroup(Expression operand, Supplier<PredicateGroup> factory) {
+        return openGroups.compute(operand, (_, group) -> group == null || group.isFull() ? factory.get() : group);
+    }
+
+    private DistinctStrings bindDistinctStrings(ColumnReference column) {
+        return share(
+                List.of(DistinctStrings.class, column),
+                () -> new DistinctStrings(this, bind(column), borrower.bindIndexArray()));
+    }
+
+    private ColumnReader createReader(Expression expression, Supplier<Vector> resultBuffer) {
         return switch (expression) {
-            case ColumnReference column -> source.bind(column);
             case Literal literal -> new LiteralReader(this, literal);
-            case Call call -> precomputed.contains(call) ? source.bind(call) : createCallReader(call, resultBorrower);
+            case Expression _ when !equals(origin.getScope()) -> new SelectedColumn(origin, expression, resultBuffer);
+            case ColumnReference column -> source.bind(column);
+            case Call call -> createCallReader(call, resultBuffer);
         };
     }
 
-    private ColumnReader createCallReader(Call call, BufferPool.Borrower resultBorrower) {
+    private ColumnReader createCallReader(Call call, Supplier<Vector> resultBuffer) {
         ColumnReference column = findOnlyStringColumn(call);
         if (column != null) {
             return new CachedStringExpression(this, bindDistinctStrings(column), call);
         }
         ColumnReader general = new KernelReader(this, call);
-        return Fusion.isFusible(call)
-                ? new FusedExpression(this, call, general, resultBorrower.bindVector(call.type()))
-                : general;
+        return Fusion.isFusible(call) ? new FusedExpression(this, call, general, resultBuffer) : general;
     }
 
     private @Nullable ColumnReference findOnlyStringColumn(Expression expression) {
-        List<ColumnReference> columns = List.copyOf(Expressions.collectColumns(expression));
-        return cachesStrings && columns.size() == 1 && columns.getFirst().type().kind() == TypeKind.VARCHAR
-                ? columns.getFirst()
+        List<ColumnReference> read = List.copyOf(Expressions.collectColumns(expression));
+        return shortcuts.contains(Shortcut.DISTINCT_STRINGS)
+                        && read.size() == 1
+                        && read.getFirst().type().kind() == TypeKind.VARCHAR
+                ? read.getFirst()
                 : null;
     }
 }

@@ -2,153 +2,90 @@ package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.Runs;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
+import io.bullpen.runtime.RowMask;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Up to 64 predicates of one VARCHAR column. Each distinct value has a bit mask of the predicates that it satisfies,
- * so one pass fills all selections, at a cost that follows the selected rows and not the number of predicates.
+ * Up to 64 predicates that one lookup decides. A row's <em>signature</em> has a bit for each predicate that is TRUE, and
+ * transposing the signatures of 64 rows gives one word of every predicate's mask.
  */
-final class PredicateGroup {
-    /** With fewer predicates, their own passes cost less than the shared one. */
-    private static final int MIN_SHARED_PREDICATES = 3;
+abstract sealed class PredicateGroup permits StringPredicates, ThresholdPredicates {
+    final ExpressionScope scope;
+    private final Supplier<Masks> maskBuffer;
+    private final Supplier<Boolean> hasMasks;
+    private int predicateCount;
 
-    /** A predicate that selects one row in this many would make the branch of the shared pass unpredictable. */
-    private static final int ROWS_PER_DENSE_SELECTION = 3;
+    private static final class Masks {
+        final long[] signatures = new long[Long.SIZE];
+        final long[][] wordsByPredicate = new long[Long.SIZE][RowMask.countWords(Vector.BATCH_CAPACITY)];
+    }
 
-    private final ExpressionScope scope;
-    private final DistinctStrings strings;
-    private final DistinctStrings.Cursor cursor;
-    private final Supplier<Boolean> distribution;
-    private final List<ColumnReader> predicates = new ArrayList<>();
-
-    /** By predicate. The last element collects the rows that satisfy none. */
-    private final int[][] selectedRows = new int[Long.SIZE + 1][0];
-
-    private final int[] selectedCounts = new int[Long.SIZE + 1];
-    private final Runs runs = new Runs();
-    private long[] masksByValueId = {};
-    private boolean hasErrors;
-
-    /** The predicates whose selections of the current batch the shared pass has filled. */
-    private long sharedMask;
-
-    /** The predicates whose selections were dense in the previous batch. */
-    private long denseMask;
-
-    PredicateGroup(ExpressionScope scope, DistinctStrings strings) {
+    PredicateGroup(ExpressionScope scope) {
         this.scope = scope;
-        this.strings = strings;
-        cursor = strings.openCursor(this::computeMasks);
-        distribution = scope.cachePerBatch(this::tryDistributeRows);
+        maskBuffer = scope.getBorrower().bindBuffer(Masks.class, Masks::new);
+        hasMasks = scope.cachePerBatch(this::tryComputeMasks);
     }
 
-    boolean isFull() {
-        return predicates.size() == Long.SIZE;
+    /** Adds the predicate of the next bit. */
+    abstract void addPredicate(Expression predicate, long bit);
+
+    /** Returns false if the current batch needs each predicate's own filter, for example to report an error. */
+    abstract boolean tryBeginBatch();
+
+    /** Writes the signatures of {@code count} rows from {@code firstRow} to the start of {@code signatures}. */
+    abstract void computeSignatures(int firstRow, int count, long[] signatures);
+
+    final boolean isFull() {
+        return predicateCount == Long.SIZE;
     }
 
-    /** Returns a selector for {@code predicate} that uses {@code fallback} once any predicate has yielded an error. */
-    RowSelector addPredicate(Expression predicate, RowSelector fallback) {
-        int index = predicates.size();
-        predicates.add(strings.bindOverNewValues(predicate));
-        return rowCount -> distribution.get() ? selectRows(index, rowCount) : fallback.selectRows(rowCount);
+    final int getPredicateCount() {
+        return predicateCount;
     }
 
-    private boolean tryDistributeRows() {
+    final RowFilter bindPredicate(Expression predicate, RowFilter fallback) {
+        int index = predicateCount++;
+        addPredicate(predicate, 1L << index);
+        return mask -> {
+            if (hasMasks.get()) {
+                mask.intersectWith(maskBuffer.get().wordsByPredicate[index]);
+            } else {
+                fallback.filterRows(mask);
+            }
+        };
+    }
 
-        int[] valueIds = cursor.readValueIds();
-        if (hasErrors) {
+    private boolean tryComputeMasks() {
+        if (!tryBeginBatch()) {
             return false;
         }
-        int rowCount = scope.getRowCount();
-        for (int index = 0; index < predicates.size(); index++) {
-            clearSelection(index, rowCount);
-        }
-        if (runs.tryFindLongRuns(new Vector[] {strings.readColumn()}, rowCount)) {
-            distributeRuns(valueIds);
-        } else {
-            distributeRows(valueIds, rowCount);
+        Masks masks = maskBuffer.get();
+        for (int firstRow = 0; firstRow < scope.getRowCount(); firstRow += Long.SIZE) {
+            int count = Math.min(Long.SIZE, scope.getRowCount() - firstRow);
+            computeSignatures(firstRow, count, masks.signatures);
+            Arrays.fill(masks.signatures, count, Long.SIZE, 0);
+            transposeBits(masks.signatures, predicateCount);
+            for (int index = 0; index < predicateCount; index++) {
+                masks.wordsByPredicate[index][firstRow / Long.SIZE] = masks.signatures[index];
+            }
         }
         return true;
     }
 
-    private RowSelector.Selection selectRows(int index, int rowCount) {
-        int[] rows = selectedRows[index];
-        int count = (sharedMask & (1L << index)) != 0
-                ? selectedCounts[index]
-                : selectAlone(index, cursor.readValueIds(), rowCount, rows);
-        denseMask =
-                count * ROWS_PER_DENSE_SELECTION >= rowCount ? denseMask | (1L << index) : denseMask & ~(1L << index);
-        return new RowSelector.Selection(rows, count);
-    }
-
-    private int selectAlone(int index, int[] valueIds, int rowCount, int[] rows) {
-        int count = 0;
-        for (int row = 0; row < rowCount; row++) {
-            rows[count] = row;
-            count += (int) (masksByValueId[valueIds[row]] >>> index) & 1;
-        }
-        return count;
-    }
-
-    /** Has no unpredictable branch while each row satisfies at most one of the predicates. */
-    private void distributeRows(int[] valueIds, int rowCount) {
-        long sparseMask = ~denseMask & (-1L >>> (Long.SIZE - predicates.size()));
-        sharedMask = Long.bitCount(sparseMask) < MIN_SHARED_PREDICATES ? 0 : sparseMask;
-        if (sharedMask == 0) {
-            return;
-        }
-        clearSelection(Long.SIZE, rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            long mask = masksByValueId[valueIds[row]] & sparseMask;
-            do {
-                int index = Long.numberOfTrailingZeros(mask);
-                selectedRows[index][selectedCounts[index]++] = row;
-                mask &= mask - 1;
-            } while (mask != 0);
-        }
-    }
-
-    private void clearSelection(int index, int rowCount) {
-        selectedRows[index] = IntArrays.grow(selectedRows[index], rowCount, 0);
-        selectedCounts[index] = 0;
-    }
-
-    private void distributeRuns(int[] valueIds) {
-        sharedMask = -1;
-        int[] starts = runs.getStarts();
-        for (int run = 0; run < runs.getCount(); run++) {
-            int length = starts[run + 1] - starts[run];
-            for (long mask = masksByValueId[valueIds[starts[run]]]; mask != 0; mask &= mask - 1) {
-                int index = Long.numberOfTrailingZeros(mask);
-                System.arraycopy(
-                        RowSelector.Selection.listAllRows(),
-                        starts[run],
-                        selectedRows[index],
-                        selectedCounts[index],
-                        length);
-                selectedCounts[index] += length;
-            }
-        }
-    }
-
-    private void computeMasks(int firstValueId, int valueCount) {
-        hasErrors &= firstValueId > 0;
-        masksByValueId = LongArrays.grow(masksByValueId, firstValueId + valueCount);
-        Arrays.fill(masksByValueId, firstValueId, firstValueId + valueCount, 0);
-        for (int index = 0; index < predicates.size(); index++) {
-            Vector conditions = predicates.get(index).read();
-            for (int row = 0; row < valueCount; row++) {
-                byte mark = conditions.getMark(row);
-                hasErrors |= mark > Vector.NULL;
-                masksByValueId[firstValueId + row] |=
-                        mark == Vector.PRESENT ? conditions.getWords()[row] << index : 0;
+    /**
+     * Transposes a 64 by 64 matrix by swapping ever smaller blocks across its diagonal. The words have no bit at or
+     * above {@code bitCount}, so only that many of them are results.
+     */
+    private static void transposeBits(long[] words, int bitCount) {
+        long lowBits = 0xFFFF_FFFFL;
+        for (int width = Long.SIZE / 2; width > 0; width /= 2, lowBits ^= lowBits << width) {
+            int pairCount = Math.ceilDiv(bitCount, 2 * width) * width;
+            for (int pair = 0; pair < pairCount; pair++) {
+                int index = pair + (pair & -width);
+                long difference = ((words[index] >>> width) ^ words[index + width]) & lowBits;
+                words[index] ^= difference << width;
+                words[index + width] ^= difference;
             }
         }
     }

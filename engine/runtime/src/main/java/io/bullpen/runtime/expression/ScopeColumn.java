@@ -1,26 +1,47 @@
 package io.bullpen.runtime.expression;
 
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.Estimates;
+import io.bullpen.runtime.RowMask;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An expression of a scope. Its column and its magnitude bound are each computed at most once per batch. */
+/** An expression of a scope. Its column, and each fact about that column, is computed at most once per batch. */
 final class ScopeColumn implements ColumnReader {
-    /** A consumer that needs fewer rows than one in this many does not cause the whole column to be copied. */
+    /** Consumers that together need fewer rows than one in this many do not cause the whole column to be computed. */
     private static final int MIN_ROWS_PER_SPARSE_ROW = 4;
 
     private final ExpressionScope scope;
+    private final Expression expression;
     private final ColumnReader source;
-    private final boolean canSkipRows;
+    private final boolean sourceSkipsRows;
+    private final BufferPool.Borrower borrower;
+    private final Supplier<RowMask> maskBuffer;
+    private @Nullable SubsetEvaluator subsetEvaluator;
     private @Nullable Vector column;
-    private long columnBatchNumber;
+    private long columnBatchNumber = -1;
     private double bound;
     private long boundBatchNumber = -1;
+    private boolean hasErrors;
+    private long errorBatchNumber = -1;
+    private long maskBatchNumber = -1;
+    private long requestedRowCount;
+    private long requestBatchNumber = -1;
+    private boolean dense;
+    private boolean previousBatchDense;
 
-    ScopeColumn(ExpressionScope scope, ColumnReader source) {
+    /** {@code source} takes the buffer of its result from {@code borrower}. */
+    ScopeColumn(ExpressionScope scope, Expression expression, ColumnReader source, BufferPool.Borrower borrower) {
         this.scope = scope;
+        this.expression = expression;
         this.source = source;
-        canSkipRows = source.canSkipRows();
+        this.borrower = borrower;
+        sourceSkipsRows = source.canSkipRows();
+        maskBuffer = scope.getBorrower().bindBuffer(RowMask.class, RowMask::new);
     }
 
     @Override
@@ -28,24 +49,79 @@ final class ScopeColumn implements ColumnReader {
         if (column == null || columnBatchNumber != scope.getBatchNumber()) {
             column = source.read();
             columnBatchNumber = scope.getBatchNumber();
+            scope.returnAfterBatch(borrower);
         }
         return column;
     }
 
     @Override
     public void gatherRows(int[] rows, int count, Vector target) {
-        if (canSkipRows
-                && columnBatchNumber != scope.getBatchNumber()
-                && count * MIN_ROWS_PER_SPARSE_ROW <= scope.getRowCount()) {
-            source.gatherRows(rows, count, target);
-        } else {
+        if (requestRows(count)) {
             target.gather(read(), rows, count);
+        } else {
+            computeRows(rows, count, target);
         }
     }
 
     @Override
     public boolean canSkipRows() {
-        return canSkipRows;
+        return sourceSkipsRows || expression instanceof Call;
+    }
+
+    @Override
+    public boolean canEstimate() {
+        return source.canEstimate();
+    }
+
+    @Override
+    public @Nullable Estimates readEstimates() {
+        return columnBatchNumber == scope.getBatchNumber() || dense ? null : source.readEstimates();
+    }
+
+    /** Notes that a consumer needs {@code count} rows, and returns true if it should read the whole column. */
+    boolean requestRows(int count) {
+        if (requestBatchNumber != scope.getBatchNumber()) {
+            requestBatchNumber = scope.getBatchNumber();
+            requestedRowCount = 0;
+            previousBatchDense = dense;
+        }
+        requestedRowCount += count;
+        dense = requestedRowCount * MIN_ROWS_PER_SPARSE_ROW > scope.getRowCount();
+        return dense || previousBatchDense || columnBatchNumber == requestBatchNumber || !canSkipRows();
+    }
+
+    /** Is {@link #gatherRows} after {@link #requestRows} has returned false. */
+    void computeRows(int[] rows, int count, Vector target) {
+        if (sourceSkipsRows) {
+            source.gatherRows(rows, count, target);
+            return;
+        }
+        if (subsetEvaluator == null) {
+            subsetEvaluator = new SubsetEvaluator(scope, (Call) expression);
+        }
+        subsetEvaluator.computeRows(rows, count, target);
+    }
+
+    /** Returns the mask of the TRUE rows. A column that was computed only for it is returned while it is in the cache. */
+    long[] readTrueRows() {
+        if (maskBatchNumber != scope.getBatchNumber()) {
+            boolean hasOtherReaders = columnBatchNumber == scope.getBatchNumber();
+            maskBuffer.get().selectTrue(read(), scope.getRowCount());
+            maskBatchNumber = scope.getBatchNumber();
+            if (!hasErrors() && !hasOtherReaders) {
+                columnBatchNumber = -1;
+                borrower.returnBuffers();
+            }
+        }
+        return maskBuffer.get().getWords();
+    }
+
+    boolean hasErrors() {
+        if (errorBatchNumber != scope.getBatchNumber()) {
+            hasErrors = read().hasErrors(scope.getRowCount());
+            errorBatchNumber = scope.getBatchNumber();
+        }
+        return hasErrors;
     }
 
     /** Returns an upper bound of the absolute values in the current batch. */

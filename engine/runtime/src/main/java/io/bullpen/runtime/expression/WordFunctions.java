@@ -79,7 +79,12 @@ final class WordFunctions {
     }
 
     static long isLessDouble(long left, long right) {
-        return isLess(left ^ (left >> 63 >>> 1), right ^ (right >> 63 >>> 1));
+        return isLess(toOrderedWord(left), toOrderedWord(right));
+    }
+
+    /** Returns a word that is ordered as the double with the given {@code bits}. */
+    static long toOrderedWord(long bits) {
+        return bits ^ (bits >> 63 >>> 1);
     }
 
     /** Rounds once, provided that {@code unscaled} has at most 53 bits or {@code powerOfTen} is 1. */

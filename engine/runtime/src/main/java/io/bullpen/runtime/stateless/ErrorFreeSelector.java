@@ -6,13 +6,13 @@ import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.expression.RowSelector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 
 /** Selects the rows in which no expression is an error, and reports each other row once. */
-public final class ErrorFreeSelector implements RowSelector {
+public final class ErrorFreeSelector {
     private final BoundColumns checkedColumns;
     private final RowErrorListener errorListener;
     private final Vector mergedMarks = new Vector(SqlType.BOOLEAN);
@@ -23,10 +23,9 @@ public final class ErrorFreeSelector implements RowSelector {
         this.errorListener = errorListener;
     }
 
-    @Override
-    public Selection selectRows(int rowCount) {
+    public SelectedRows selectRows(int rowCount) {
         if (!checkedColumns.hasErrors(rowCount)) {
-            return new Selection(rows, rowCount);
+            return new SelectedRows(RowMask.listAllRows(), rowCount);
         }
         rows = IntArrays.grow(rows, rowCount, 0);
         mergedMarks.reset(rowCount);
@@ -40,6 +39,6 @@ public final class ErrorFreeSelector implements RowSelector {
                 rows[count++] = row;
             }
         }
-        return new Selection(rows, count);
+        return new SelectedRows(rows, count);
     }
 }

@@ -3,49 +3,79 @@ package io.bullpen.runtime.stateless;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.BufferPool;
+import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.expression.RowSelector;
-import java.util.function.Supplier;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.expression.RowFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Passes on the rows that a selector chooses. Nothing downstream runs for a batch in which it chooses none. */
+/** Runs a {@link PhysicalOperator.RowWise} operator. Nothing downstream runs for a batch in which it keeps no row. */
 public final class FilterOperator implements Operator {
-    private final InputBinder input;
-    private final BufferPool.Borrower borrower;
-    private final Supplier<int[]> inputRowBuffer;
-    private final RowSelector selector;
-    private final BatchConsumer downstream;
-    private RowSelector.Selection selection = new RowSelector.Selection(new int[0], 0);
-    private int inputRowCount;
+    private final ExpressionScope output;
+    private final BatchConsumer selector;
+    private final @Nullable InnerJoinFilter innerJoin;
 
-    public FilterOperator(InputBinder input, RowSelector selector, BatchConsumer downstream) {
-        this.input = input;
-        this.selector = selector;
-        this.downstream = downstream;
-        borrower = input.getPool().createBorrower();
-        inputRowBuffer = borrower.bindIndexArray();
+    private FilterOperator(
+            ExpressionScope input,
+            ExpressionScope output,
+            List<RowFilter> filters,
+            @Nullable InnerJoinFilter innerJoin) {
+        this.output = output;
+        this.innerJoin = innerJoin;
+        selector = output.selectRowsOf(input, filters);
+    }
+
+    /** Keeps the rows for which all {@code conjuncts} are TRUE. {@code errorListener} gets rows of the input's origin. */
+    public static FilterOperator ofPredicates(
+            List<Expression> conjuncts, ExpressionScope input, ExpressionScope output, RowErrorListener errorListener) {
+        List<RowFilter> filters = conjuncts.stream()
+                .map(conjunct -> input.getOriginScope().bindPredicate(conjunct, errorListener))
+                .toList();
+        return new FilterOperator(input, output, filters, null);
+    }
+
+    /** Removes each row with an error in {@code expressions}, and reports the error that a strict function would yield. */
+    public static FilterOperator ofErrorChecks(
+            List<Expression> expressions,
+            ExpressionScope input,
+            ExpressionScope output,
+            RowErrorListener errorListener) {
+        ExpressionScope origin = input.getOriginScope();
+        BoundColumns checkedColumns = new BoundColumns(expressions, origin);
+        RowErrorListener largestErrorListener = (row, _) -> {
+            int mark = Vector.PRESENT;
+            for (Vector column : checkedColumns.readVectors()) {
+                mark = Math.max(mark, column.getMark(row));
+            }
+            errorListener.onRowError(row, Vector.toError((byte) mark));
+        };
+        List<RowFilter> filters = expressions.stream()
+                .map(expression -> origin.bindErrorCheck(expression, largestErrorListener))
+                .toList();
+        return new FilterOperator(input, output, filters, null);
+    }
+
+    public static FilterOperator ofJoin(
+            PhysicalOperator.LookupJoin plan, LookupTable table, ExpressionScope input, ExpressionScope output) {
+        ExpressionScope origin = input.getOriginScope();
+        BatchLookup lookup = origin.share(plan, () -> new BatchLookup(plan, table, origin));
+        InnerJoinFilter filter =
+                plan.outer() ? null : new InnerJoinFilter(plan.table().name(), lookup);
+        return new FilterOperator(input, output, filter == null ? List.of() : List.of(filter), filter);
+    }
+
+    public @Nullable InnerJoinFilter findInnerJoin() {
+        return innerJoin;
     }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
-        return bindSelected(column);
-    }
-
-    /** Returns the selected rows of an expression that is evaluated over the input. Each read copies them again. */
-    public ColumnReader bindSelected(Expression expression) {
-        return new SelectedColumn(input.bind(expression), borrower.bindVector(expression.type()));
-    }
-
-    /** Returns the input index of each row of the current output batch. */
-    public int[] getSelectedRows() {
-        return selection.listRows(inputRowCount);
-    }
-
-    int getSelectedCount() {
-        return selection.count();
+        return output.bind(column);
     }
 
     @Override
@@ -55,47 +85,6 @@ public final class FilterOperator implements Operator {
 
     @Override
     public void acceptBatch(int rowCount) {
-        inputRowCount = rowCount;
-        selection = selector.selectRows(rowCount);
-        if (selection.count() > 0) {
-            downstream.acceptBatch(selection.count());
-            borrower.returnBuffers();
-        }
-        selector.releaseSelection();
-    }
-
-    private final class SelectedColumn implements ColumnReader {
-        private final ColumnReader source;
-        private final Supplier<Vector> buffer;
-
-        SelectedColumn(ColumnReader source, Supplier<Vector> buffer) {
-            this.source = source;
-            this.buffer = buffer;
-        }
-
-        @Override
-        public Vector read() {
-            if (selection.count() == inputRowCount) {
-                return source.read();
-            }
-            Vector selected = buffer.get();
-            source.gatherRows(selection.rows(), selection.count(), selected);
-            return selected;
-        }
-
-        @Override
-        public void gatherRows(int[] rows, int count, Vector target) {
-            int[] selectedRows = getSelectedRows();
-            int[] inputRows = inputRowBuffer.get();
-            for (int i = 0; i < count; i++) {
-                inputRows[i] = selectedRows[rows[i]];
-            }
-            source.gatherRows(inputRows, count, target);
-        }
-
-        @Override
-        public boolean canSkipRows() {
-            return true;
-        }
+        selector.acceptBatch(rowCount);
     }
 }

@@ -27,8 +27,9 @@ public final class LookupTable {
         columns = new Vector[table.columns().size()];
         for (int i = 0; i < columns.length; i++) {
             columns[i] = new Vector(table.columns().get(i).type());
-            // An outer join reads row 0 for a key without a match, also from an empty table.
+            // A join reads row 0 for a key without a match, also from an empty table.
             columns[i].reset(Math.max(values.size(), 1));
+            columns[i].setMark(0, values.isEmpty() ? Vector.NULL : Vector.PRESENT);
             int row = 0;
             for (List<@Nullable Object> value : values) {
                 columns[i].setObject(row++, value.get(i));

@@ -13,6 +13,7 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.reference.expression.Interpreter;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.RowMask;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -73,15 +74,18 @@ class ExpressionScopeTest {
         RandomExpressions generator = new RandomExpressions(random);
         Supplier<Expression> conditions = () -> generator.drawExpression(SqlType.BOOLEAN, 1 + seed % 2);
         Set<ColumnReference> stringColumn = Set.of(findColumn(SqlType.VARCHAR));
+        Stream<Expression> thresholds = COLUMNS.stream()
+                .flatMap(column -> Stream.generate(() -> drawThreshold(random, generator, column))
+                        .limit(12));
         List<Expression> predicates = Stream.concat(
-                        Stream.generate(conditions).limit(20),
+                        Stream.concat(Stream.generate(conditions).limit(20), thresholds),
                         Stream.generate(conditions)
                                 .filter(condition ->
                                         Expressions.collectColumns(condition).equals(stringColumn))
                                 .limit(70))
                 .toList();
         Map<Integer, Object> outcomes = new HashMap<>();
-        List<RowSelector> selectors = predicates.stream()
+        List<RowFilter> selectors = predicates.stream()
                 .map(predicate -> scope.bindPredicate(predicate, outcomes::put))
                 .toList();
         var evaluators = REFERENCE.bindExpressions(predicates);
@@ -96,11 +100,12 @@ class ExpressionScopeTest {
             }
             for (int i = 0; i < selectors.size(); i++) {
                 outcomes.clear();
-                RowSelector.Selection selection = selectors.get(i).selectRows(rows.length);
-                for (int index = 0; index < selection.count(); index++) {
-                    outcomes.put(
-                            selection.count() == rows.length ? index : selection.rows()[index], true);
-                }
+                RowMask mask = new RowMask();
+                mask.selectAll(rows.length);
+                selectors.get(i).filterRows(mask);
+                int[] selectedRows = new int[mask.countRows()];
+                mask.listRows(selectedRows);
+                Arrays.stream(selectedRows).forEach(row -> outcomes.put(row, true));
                 for (int row = 0; row < rows.length; row++) {
                     assertThat(outcomes.getOrDefault(row, false))
                             .as("%s", predicates.get(i))
@@ -199,5 +204,19 @@ class ExpressionScopeTest {
 
     private static Call buildThreshold(ColumnReference column, long threshold) {
         return new Call(ScalarFunction.GREATER, List.of(column, Literal.of(threshold, column.type())), SqlType.BOOLEAN);
+    }
+
+    private static Call drawThreshold(Random random, RandomExpressions generator, ColumnReference column) {
+        List<ScalarFunction> inequalities = Arrays.stream(ScalarFunction.values())
+                .filter(function -> Inequality.find(function) != null)
+                .toList();
+        SqlType type = Stream.generate(generator::drawType)
+                .filter(drawn -> drawn.kind() == column.type().kind())
+                .findFirst()
+                .orElseThrow();
+        return new Call(
+                inequalities.get(random.nextInt(inequalities.size())),
+                List.of(column, Literal.of(generator.drawValue(type, 0.2), type)),
+                SqlType.BOOLEAN);
     }
 }

@@ -14,12 +14,10 @@ public final class ScopeFixture {
 
     public ScopeFixture(List<ColumnReference> columns) {
         vectors = columns.stream().map(column -> new Vector(column.type())).toList();
-        scope = new ExpressionScope(
-                column -> () -> {
-                    columnReadCount++;
-                    return vectors.get(columns.indexOf(column));
-                },
-                List.of());
+        scope = new ExpressionScope(column -> () -> {
+            columnReadCount++;
+            return vectors.get(columns.indexOf(column));
+        });
     }
 
     public ExpressionScope getScope() {

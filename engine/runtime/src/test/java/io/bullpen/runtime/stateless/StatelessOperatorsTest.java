@@ -12,7 +12,7 @@ import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.expression.RowSelector;
+import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.ScopeFixture;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ class StatelessOperatorsTest {
         var join = new PhysicalOperator.LookupJoin(
                 table, List.<Expression>of(NAME, TIME).subList(0, keyCount), List.of("n", "t", "appended"), outer);
         attachOperator(
-                new LookupJoinOperator(join, new LookupTable(table, contents), input.getScope(), this::collectRows),
+                FilterOperator.ofJoin(join, new LookupTable(table, contents), input.getScope(), createOutput()),
                 APPENDED);
 
         input.sendBatch(new Object[][] {{"c", 1L}, {"b", 2L}, {null, 1L}});
@@ -75,9 +75,9 @@ class StatelessOperatorsTest {
     @Test
     void reportsARowWithSeveralErrorsOnce() {
         List<String> errors = new ArrayList<>();
-        RowSelector selector = new ErrorFreeSelector(
-                List.of(NAME, TIME), input.getScope(), (row, error) -> errors.add(row + ":" + error));
-        attachOperator(new FilterOperator(input.getScope(), selector, this::collectRows), TIME);
+        Operator filter = FilterOperator.ofErrorChecks(
+                List.of(NAME, TIME), input.getScope(), createOutput(), (row, error) -> errors.add(row + ":" + error));
+        attachOperator(filter, TIME);
 
         input.sendBatch(
                 new Object[][] {{null, 1L}, {EvaluationError.INVALID_CAST, EvaluationError.OVERFLOW}, {"a", 2L}});
@@ -97,5 +97,11 @@ class StatelessOperatorsTest {
             rows.add(outputs.getFirst().read().getObject(row) + ":"
                     + outputs.getLast().read().getObject(row));
         }
+    }
+
+    private ExpressionScope createOutput() {
+        ExpressionScope output = input.getScope().deriveScope(input.getScope());
+        output.addConsumer(this::collectRows);
+        return output;
     }
 }

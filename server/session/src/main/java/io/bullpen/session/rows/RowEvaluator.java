@@ -25,8 +25,7 @@ final class RowEvaluator {
     static List<List<@Nullable Object>> evaluateRows(ResultTable input, List<Expression> expressions) {
         Map<String, Vector> vectorsByName = new HashMap<>();
         ExpressionScope scope = new ExpressionScope(
-                column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())),
-                List.of());
+                column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())));
         List<ColumnReader> readers = expressions.stream().map(scope::bind).toList();
         List<List<@Nullable Object>> results = new ArrayList<>();
         scope.addConsumer(rowCount -> IntStream.range(0, rowCount).forEach(row -> results.add(readRow(readers, row))));

@@ -1,0 +1,4 @@
+package io.bullpen.runtime.stateless;
+
+/** The first {@code count} elements of {@code rows} are ascending row indexes. */
+public record SelectedRows(int[] rows, int count) {}
