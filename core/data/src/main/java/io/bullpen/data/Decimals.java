@@ -22,11 +22,14 @@ public final class Decimals {
     private static final long[] POWER_HIGH_WORDS = new long[MAX_DIGITS + 1];
     private static final long[] POWER_LOW_WORDS = new long[MAX_DIGITS + 1];
 
+    private static final double[] DOUBLE_POWERS = new double[MAX_DIGITS + 1];
+
     static {
         for (int exponent = 0; exponent <= MAX_DIGITS; exponent++) {
             BigInteger power = BigInteger.TEN.pow(exponent);
             POWER_HIGH_WORDS[exponent] = power.shiftRight(Long.SIZE).longValue();
             POWER_LOW_WORDS[exponent] = power.longValue();
+            DOUBLE_POWERS[exponent] = power.doubleValue();
         }
     }
 
@@ -35,6 +38,16 @@ public final class Decimals {
     /** Returns 10^{@code exponent} for an exponent of 0 to {@link #MAX_WORD_DIGITS}. */
     public static long getPowerOfTen(int exponent) {
         return POWER_LOW_WORDS[Objects.checkIndex(exponent, MAX_WORD_DIGITS + 1)];
+    }
+
+    /** Returns the double that is nearest to 10^{@code exponent}, for an exponent of 0 to 38. */
+    public static double toDoublePowerOfTen(int exponent) {
+        return DOUBLE_POWERS[exponent];
+    }
+
+    /** Returns a 128-bit integer with a relative error below 2^-51. */
+    public static double estimateUnscaled(long high, long low) {
+        return ((double) high + (double) (low >>> 63)) * 0x1p64 + (double) low;
     }
 
     /** Returns the quotient, with ties rounded away from zero. Requires a positive {@code divisor}. */
@@ -83,7 +96,9 @@ public final class Decimals {
 
     public static void multiply(
             long high, long low, int scale, long otherHigh, long otherLow, int otherScale, Vector target, int row) {
-        if (Int128.countBits(high, low) + Int128.countBits(otherHigh, otherLow) < 2 * Long.SIZE) {
+        if (high == low >> 63 && otherHigh == otherLow >> 63) {
+            rescale(Math.multiplyHigh(low, otherLow), low * otherLow, scale + otherScale, target, row);
+        } else if (Int128.countBits(high, low) + Int128.countBits(otherHigh, otherLow) < 2 * Long.SIZE) {
             long productHigh = Int128.multiplyHigh(high, low, otherHigh, otherLow);
             rescale(productHigh, low * otherLow, scale + otherScale, target, row);
         } else {
@@ -202,6 +217,19 @@ public final class Decimals {
     }
 
     private static void storeQuotient(long high, long low, long otherHigh, long otherLow, Vector target, int row) {
+        double estimate = estimateUnscaled(high, low) / (double) otherLow;
+        if (otherHigh != 0 || otherLow >>> 48 != 0 || Math.abs(estimate) >= 0x1p62) {
+            storeWideQuotient(high, low, otherHigh, otherLow, target, row);
+            return;
+        }
+        // The estimate is off by less than 2^13, so its remainder fits a word, and follows from the low words alone.
+        long sign = (high >> 63) | 1;
+        long remainder = low - otherLow * (long) estimate;
+        long quotient = (long) estimate + sign * Math.floorDiv(2 * sign * remainder + otherLow, 2 * otherLow);
+        storeChecked(quotient >> 63, quotient, target, row);
+    }
+
+    private static void storeWideQuotient(long high, long low, long otherHigh, long otherLow, Vector target, int row) {
         long divisorHigh = Int128.getMagnitudeHigh(otherHigh, otherLow);
         long divisorLow = Int128.getMagnitudeLow(otherHigh, otherLow);
         // Adding half of the divisor turns truncation into rounding, and cannot exceed 128 unsigned bits.
@@ -219,8 +247,12 @@ public final class Decimals {
     }
 
     private static boolean fitsPrecision(long high, long low, int precision) {
-        return precision >= 0
-                && Int128.isBelowUnsigned(
+        if (precision < 0) {
+            return false;
+        }
+        // The high word alone decides for most values of a wide type.
+        return (high ^ (high >> 63)) < POWER_HIGH_WORDS[precision]
+                || Int128.isBelowUnsigned(
                         Int128.getMagnitudeHigh(high, low),
                         Int128.getMagnitudeLow(high, low),
                         POWER_HIGH_WORDS[precision],

@@ -23,12 +23,17 @@ public final class Vector {
     public static final byte PRESENT = 0;
     public static final byte NULL = 1;
 
+    private static final long NULL_IN_EACH_BYTE = NULL * 0x0101_0101_0101_0101L;
     private static final EvaluationError[] ERRORS = EvaluationError.values();
 
     private final SqlType type;
     private long[] words = {};
     private long[] highWords = {};
     private byte[] marks = {};
+
+    /** The most rows for which room was made since the last reset. No later row has a mark or a high word. */
+    private int usedCapacity;
+
     private boolean wide;
     private boolean marked;
     private @Nullable StringDictionary dictionary;
@@ -64,18 +69,20 @@ public final class Vector {
     /** Discards all rows and makes room for {@code capacity} rows. Keeps the dictionary. */
     public void reset(int capacity) {
         if (marked) {
-            Arrays.fill(marks, PRESENT);
+            Arrays.fill(marks, 0, usedCapacity, PRESENT);
         }
         if (wide) {
-            Arrays.fill(highWords, 0);
+            Arrays.fill(highWords, 0, usedCapacity, 0);
         }
         marked = false;
         wide = false;
+        usedCapacity = 0;
         ensureCapacity(capacity);
     }
 
     /** Makes room for {@code capacity} rows and keeps the existing ones. May replace the arrays. */
     public void ensureCapacity(int capacity) {
+        usedCapacity = Math.max(usedCapacity, capacity);
         if (capacity > words.length) {
             words = Arrays.copyOf(words, Math.max(capacity, words.length * 2));
             marks = marked ? Arrays.copyOf(marks, words.length) : marks;
@@ -99,11 +106,18 @@ public final class Vector {
 
     /** Returns true if one of the first {@code rowCount} rows is an error. */
     public boolean hasErrors(int rowCount) {
-        int markBits = 0;
-        for (int row = 0; marked && row < rowCount; row++) {
-            markBits |= marks[row];
+        if (!marked) {
+            return false;
         }
-        return markBits > NULL;
+        long markBits = 0;
+        int row = 0;
+        for (; row <= rowCount - Long.BYTES; row += Long.BYTES) {
+            markBits |= ByteReader.getLong(marks, row);
+        }
+        for (; row < rowCount; row++) {
+            markBits |= marks[row] & 0xFF;
+        }
+        return (markBits & ~NULL_IN_EACH_BYTE) != 0;
     }
 
     /** Returns the marks for reading or writing. Afterwards {@link #hasMarks} is true. */

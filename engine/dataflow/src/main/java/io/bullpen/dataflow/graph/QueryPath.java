@@ -25,11 +25,11 @@ record QueryPath(
                                 .toList(),
                         joins,
                         lastExchange);
-            case FilterOperator filter
-            ->
+            case FilterOperator filter ->
                 new QueryPath(
                         statefulOperators,
-                        Stream.concat(joins.stream(), Stream.ofNullable(filter.findInnerJoin())).toList(),
+                        Stream.concat(joins.stream(), Stream.ofNullable(filter.findInnerJoin()))
+                                .toList(),
                         lastExchange);
             case ExchangeOperator exchange -> new QueryPath(statefulOperators, joins, exchange);
             default -> this;

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
@@ -45,7 +44,7 @@ final class StageList {
         }
         input.getScope().addConsumer(guard.guardConsumer(operator));
         stages.get(input.getStageIndex()).addListener(guard.guardListener(operator));
-        output.setSource(expression ->  operator.bindOutput((ColumnReference) expression));
+        output.setSource(expression -> operator.bindOutput((ColumnReference) expression));
     }
 
     /** Returns the rows of {@code input} in the stage that is {@code stageOffset} later. */

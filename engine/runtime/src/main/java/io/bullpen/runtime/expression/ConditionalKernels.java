@@ -1,8 +1,10 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.functions.Kernel;
+import io.bullpen.runtime.RowMask;
 import java.util.Arrays;
 
 /** Three-valued logic, and the functions that may ignore a NULL or an error in an argument. */
@@ -51,12 +53,20 @@ final class ConditionalKernels {
     }
 
     static void computeCase(Vector[] arguments, int rowCount, Vector result) {
+        if (consistOfWords(arguments)) {
+            blendBranches(arguments, rowCount, result);
+            return;
+        }
         for (int row = 0; row < rowCount; row++) {
             VectorRows.copyRow(chooseBranch(arguments, row), row, result, row);
         }
     }
 
     static void computeCoalesce(Vector[] arguments, int rowCount, Vector result) {
+        if (consistOfWords(arguments)) {
+            blendPresentValues(arguments, rowCount, result);
+            return;
+        }
         for (int row = 0; row < rowCount; row++) {
             int index = 0;
             while (index < arguments.length - 1 && arguments[index].getMark(row) == Vector.NULL) {
@@ -79,5 +89,49 @@ final class ConditionalKernels {
             }
         }
         return arguments[arguments.length - 1];
+    }
+
+    private static boolean consistOfWords(Vector[] arguments) {
+        return arguments[arguments.length - 1].getType().kind() != TypeKind.VARCHAR
+                && Arrays.stream(arguments).noneMatch(Vector::isWide);
+    }
+
+    /** Is {@link #computeCase} without a branch per row. Each WHEN overwrites the results of the later ones. */
+    private static void blendBranches(Vector[] arguments, int rowCount, Vector result) {
+        result.gather(arguments[arguments.length - 1], RowMask.listAllRows(), rowCount);
+        for (int index = arguments.length - 3; index >= 0; index -= 2) {
+            Vector condition = arguments[index];
+            for (int row = 0; row < rowCount; row++) {
+                byte mark = condition.getMark(row);
+                blendRow(
+                        arguments[index + 1],
+                        condition.getWords()[row] & WordFunctions.isEqual(mark, Vector.PRESENT),
+                        result,
+                        row);
+                if (mark > Vector.NULL) {
+                    result.setMark(row, mark);
+                }
+            }
+        }
+    }
+
+    private static void blendPresentValues(Vector[] arguments, int rowCount, Vector result) {
+        result.gather(arguments[arguments.length - 1], RowMask.listAllRows(), rowCount);
+        for (int index = arguments.length - 2; index >= 0; index--) {
+            for (int row = 0; row < rowCount; row++) {
+                blendRow(
+                        arguments[index],
+                        WordFunctions.isEqual(arguments[index].getMark(row), Vector.NULL) ^ 1,
+                        result,
+                        row);
+            }
+        }
+    }
+
+    /** Copies a row of {@code source} to {@code result} if {@code condition} is 1. */
+    private static void blendRow(Vector source, long condition, Vector result, int row) {
+        result.getWords()[row] ^= WordFunctions.keepIf(result.getWords()[row] ^ source.getWords()[row], condition);
+        byte mark = result.getMark(row);
+        result.setMark(row, (byte) (mark ^ WordFunctions.keepIf(mark ^ source.getMark(row), condition)));
     }
 }

@@ -236,7 +236,16 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         if (column != null) {
             return new CachedStringExpression(this, bindDistinctStrings(column), call);
         }
-        ColumnReader general = new KernelReader(this, call);
+        ColumnReader general;
+        if (shortcuts.contains(Shortcut.ESTIMATES) && EstimatedComparison.canDecide(call)) {
+            EstimatedComparison estimated = new EstimatedComparison(this, call, resultBuffer);
+            if (estimated.avoidsSlowEvaluation()) {
+                return estimated;
+            }
+            general = estimated;
+        } else {
+            general = new KernelReader(this, call);
+        }
         return Fusion.isFusible(call) ? new FusedExpression(this, call, general, resultBuffer) : general;
     }
 

@@ -61,7 +61,7 @@ final class Fusion {
         }
         SqlType first = arguments.getFirst().type();
         return switch (call.function()) {
-            case ADD, SUBTRACT, NEGATE, AND, OR, NOT, CASE, IN -> true;
+            case ADD, SUBTRACT, NEGATE, ABS, AND, OR, NOT, CASE, IN -> true;
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
             case MULTIPLY -> first.scale() + arguments.getLast().type().scale() <= Decimals.MAX_WORD_DIGITS;
             case DIVIDE, MOD -> isInteger(call.type()) && isIntegerLiteral(arguments.getLast(), 1, Long.MAX_VALUE);
@@ -107,6 +107,12 @@ final class Fusion {
                         : translateChain(call, WordOperation.MULTIPLY)
                                 .convertToType(
                                         first.type().scale() + last.type().scale(), call.type());
+            case ABS ->
+                isDouble(call)
+                        ? translateExpression(first).apply(WordOperation.DISTANCE_OF_DOUBLES, Term.ofConstant(0))
+                        : translateExpression(first)
+                                .apply(WordOperation.DISTANCE, Term.ofConstant(0))
+                                .convertToType(first.type().scale(), call.type());
             case DIVIDE -> translateChain(call, WordOperation.DIVIDE).convertToType(0, call.type());
             case MOD -> translateChain(call, WordOperation.REMAINDER).convertToType(0, call.type());
             case EQUAL -> translateComparison(Term::isEqual, first, last);

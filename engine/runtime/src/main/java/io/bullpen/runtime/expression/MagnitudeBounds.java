@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 
@@ -37,7 +38,7 @@ public final class MagnitudeBounds {
     static double getLimit(SqlType type) {
         return switch (type.kind()) {
             case INT -> 0x1p31;
-            case DECIMAL -> StrictMath.pow(10, type.precision());
+            case DECIMAL -> Decimals.toDoublePowerOfTen(type.precision());
             default -> WORD_LIMIT;
         };
     }

@@ -17,6 +17,10 @@ final class WordFunctions {
         return left - right;
     }
 
+    static long getDistance(long left, long right) {
+        return Math.abs(left - right);
+    }
+
     static long multiply(long left, long right) {
         return left * right;
     }
@@ -72,6 +76,10 @@ final class WordFunctions {
 
     static long subtractDoubles(long left, long right) {
         return VectorRows.toWord(Double.longBitsToDouble(left) - Double.longBitsToDouble(right));
+    }
+
+    static long getDistanceOfDoubles(long left, long right) {
+        return subtractDoubles(left, right) & Long.MAX_VALUE;
     }
 
     static long multiplyDoubles(long left, long right) {

@@ -4,6 +4,7 @@ package io.bullpen.runtime.expression;
 enum WordOperation {
     ADD("add"),
     SUBTRACT("subtract"),
+    DISTANCE("getDistance"),
     MULTIPLY("multiply"),
     DIVIDE("divide"),
     REMAINDER("getRemainder"),
@@ -17,6 +18,7 @@ enum WordOperation {
     KEEP_IF("keepIf"),
     ADD_DOUBLES("addDoubles"),
     SUBTRACT_DOUBLES("subtractDoubles"),
+    DISTANCE_OF_DOUBLES("getDistanceOfDoubles"),
     MULTIPLY_DOUBLES("multiplyDoubles"),
     LESS_DOUBLE("isLessDouble"),
     CONVERT_TO_DOUBLE("convertToDouble");
@@ -37,10 +39,11 @@ enum WordOperation {
             return MagnitudeBounds.UNBOUNDED;
         }
         return switch (this) {
-            case ADD, SUBTRACT, ADD_ROUNDING_BIAS ->
+            case ADD, SUBTRACT, DISTANCE, ADD_ROUNDING_BIAS ->
                 MagnitudeBounds.requireBelow(left + right, MagnitudeBounds.WORD_LIMIT);
             case MULTIPLY -> MagnitudeBounds.requireBelow(left * right, MagnitudeBounds.WORD_LIMIT);
-            case ADD_DOUBLES, SUBTRACT_DOUBLES -> MagnitudeBounds.requireBelow(left + right, Double.MAX_VALUE);
+            case ADD_DOUBLES, SUBTRACT_DOUBLES, DISTANCE_OF_DOUBLES ->
+                MagnitudeBounds.requireBelow(left + right, Double.MAX_VALUE);
             case MULTIPLY_DOUBLES -> MagnitudeBounds.requireBelow(left * right, Double.MAX_VALUE);
             // A divisor is a constant, whose bound is its exact magnitude.
             case DIVIDE, DIVIDE_ROUNDING_DOWN, CONVERT_TO_DOUBLE -> left / right + 1;

@@ -15,6 +15,8 @@ import io.bullpen.reference.expression.Interpreter;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.RowMask;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -57,6 +59,12 @@ class ExpressionScopeTest {
         for (int batch = 0; batch < 60; batch++) {
             Object[][] rows = sendRandomBatch(random, generator);
             for (int i = 0; i < readers.size(); i += random.nextInt(1, 3)) {
+                int sampledRow = random.nextInt(rows.length);
+                Vector sample = new Vector(expressions.get(i).type());
+                readers.get(i).gatherRows(new int[] {sampledRow}, 1, sample);
+                assertThat(sample.getObject(0))
+                        .as("%s", expressions.get(i))
+                        .isEqualTo(evaluators.get(i).evaluateRow(rows[sampledRow]));
                 Vector actual = readers.get(i).read();
                 for (int row = 0; row < rows.length; row++) {
                     assertThat(actual.getObject(row))
@@ -134,6 +142,38 @@ class ExpressionScopeTest {
                 numbers.sendBatch(row);
                 assertThat(reader.read().getObject(0)).as("%s, %s", row).isEqualTo(evaluator.evaluateRow(row));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LESS", "LESS_OR_EQUAL", "GREATER", "GREATER_OR_EQUAL"})
+    void decidesAQuotientExactlyNearItsThreshold(ScalarFunction comparison) {
+        Random random = new Random(1);
+        SqlType type = SqlType.ofDecimal(38, 6);
+        List<ColumnReference> columns = Stream.of("dividend", "divisor", "threshold")
+                .map(name -> new ColumnReference(name, type))
+                .toList();
+        Call quotient = new Call(ScalarFunction.DIVIDE, List.of(columns.get(0), columns.get(1)), type);
+        Call predicate = new Call(comparison, List.of(quotient, columns.get(2)), SqlType.BOOLEAN);
+        ScopeFixture numbers = new ScopeFixture(columns);
+        ColumnReader reader = numbers.getScope().bind(predicate);
+        var evaluator = new Interpreter(List.of("dividend", "divisor", "threshold")).bindExpression(predicate);
+        Object[][] rows = new Object[5000][];
+        for (int row = 0; row < rows.length; row++) {
+            BigDecimal dividend = new BigDecimal(new BigInteger(random.nextInt(100), random), 6);
+            BigDecimal divisor = BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), 6);
+            BigDecimal exact = divisor.signum() == 0 ? dividend : dividend.divide(divisor, RoundingMode.HALF_UP);
+            rows[row] = new Object[] {
+                dividend, divisor, row % 50 == 0 ? null : exact.add(BigDecimal.valueOf(random.nextInt(-3, 4), 6))
+            };
+        }
+
+        numbers.sendBatch(rows);
+
+        for (int row = 0; row < rows.length; row++) {
+            assertThat(reader.read().getObject(row))
+                    .as("%s / %s, %s", rows[row])
+                    .isEqualTo(evaluator.evaluateRow(rows[row]));
         }
     }
 
