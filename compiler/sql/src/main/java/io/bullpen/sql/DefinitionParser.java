@@ -28,7 +28,7 @@ final class DefinitionParser {
         }
         if (readObjectKind() == ObjectKind.TABLE) {
             boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
-            return new Statement.CreateTable(new TableParser(cursor, readNewName()).readTable(), ifNotExists);
+            return new TableParser(cursor, readNewName()).readTable(ifNotExists);
         }
         Statement.AlterUser user = readUserAttributes();
         String password = user.password();
@@ -72,7 +72,7 @@ final class DefinitionParser {
             return new Statement.ResumeAfterGap(table);
         }
         return cursor.peekToken().matches("set")
-                ? new Statement.SetTableOptions(table, TableParser.readChangedOptions(cursor))
+                ? new Statement.SetTableOptions(table, StreamDefinition.readChangedOptions(cursor))
                 : readAdvanceWatermark(table);
     }
 

@@ -14,8 +14,13 @@ public sealed interface Statement {
         USER
     }
 
-    /** Creates a table. The partition count of a declared source partitioning is 0 until the topic is described. */
-    record CreateTable(Table table, boolean ifNotExists) implements Statement {}
+    /**
+     * Creates a stream or a reference table.
+     *
+     * @param pending null unless the table has computed or derived columns; then {@code table} has no columns yet
+     */
+    record CreateTable(
+            Table table, boolean ifNotExists, @Nullable StreamDefinition pending) implements Statement {}
 
     /** Creates a standing query. */
     record CreateQuery(String name, QueryOptions options, SqlText query, boolean orReplace, boolean ifNotExists)

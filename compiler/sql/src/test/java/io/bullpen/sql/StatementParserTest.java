@@ -151,7 +151,7 @@ class StatementParserTest {
             CREATE TABLE x (a INT, ^A INT) | 42701 | repeated
             CREATE TABLE x (a ^REAL) | 0A000 | DOUBLE
             CREATE TABLE x (a DECIMAL(^39, 2)) | 22023 | from 1 to 38
-            CREATE TABLE x (a INT, WATERMARK FOR ^a AS a) | 42804 | TIMESTAMP
+            CREATE TABLE x (a INT, WATERMARK FOR ^a AS a) WITH ('topic' = 'x', 'format' = 'json') | 42804 | TIMESTAMP
             CREATE TABLE x (t TIMESTAMP, WATERMARK FOR t AS t - INTERVAL ^'1' MONTH) | 22007 | WEEK
             STREAM 'format' = ^'csv') | 22023 | 'json', 'avro'
             STREAM ^'formats' = 'json') | 22023 | 'format'

@@ -40,6 +40,7 @@ final class PendingStrings {
             misses = new int[capacity];
             missHashes = new long[capacity];
             scratch = new int[2 * capacity];
+            cache.setBatchCapacity(capacity);
         }
     }
 

@@ -8,8 +8,10 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,17 +52,29 @@ public final class RowDecoder {
 
     /** Returns a decoder of the columns of {@code table} that lie in the record's value. */
     public static RowDecoder create(StreamTable table, SchemaHistory history) {
-        List<FieldReader> readers = createReaders(table.columns(), table.timestampUnitNanos());
+        return create(table, history, createReaders(table.columns(), table.timestampUnitNanos()), parser -> parser);
+    }
+
+    /** {@code extension} adds the METADATA columns to the parser of the value. */
+    static RowDecoder create(
+            StreamTable table,
+            SchemaHistory history,
+            List<FieldReader> readers,
+            UnaryOperator<RecordParser> extension) {
+        List<FieldReader> repeatedReaders = new ArrayList<>();
         SelectionBuilder builder = new SelectionBuilder();
         for (int i = 0; i < readers.size(); i++) {
             switch (table.sources().get(i)) {
                 case ColumnSource.Field(List<PathStep> path) -> builder.addField(path, readers.get(i));
                 case ColumnSource.ArrayLength(List<PathStep> path) -> builder.addArrayLength(path, readers.get(i));
+                case ColumnSource.Metadata _ -> repeatedReaders.add(readers.get(i));
+                case ColumnSource.Computed _, ColumnSource.RowNumber _ -> {}
             }
         }
         Selection selection = builder.buildSelection();
         RecordParser parser = RecordFormat.of(table.format()).createParser(table, history, selection);
-        return new RowDecoder(parser, readers, builder.listArrays(), selection.listReaders());
+        repeatedReaders.addAll(selection.listReaders());
+        return new RowDecoder(extension.apply(parser), readers, builder.listArrays(), repeatedReaders);
     }
 
     /** Returns a decoder of what a {@link RowEncoder} of {@code format} and {@code columns} writes. */
@@ -69,7 +83,7 @@ public final class RowDecoder {
         return new RowDecoder(RecordFormat.of(format).createResultParser(readers), readers, List.of(), readers);
     }
 
-    private static List<FieldReader> createReaders(List<Column> columns, @Nullable Long timestampUnitNanos) {
+    static List<FieldReader> createReaders(List<Column> columns, @Nullable Long timestampUnitNanos) {
         return columns.stream()
                 .map(column -> new FieldReader(column, timestampUnitNanos))
                 .toList();
@@ -118,6 +132,11 @@ public final class RowDecoder {
         return getProblem(0);
     }
 
+    void setProblem(int index, String problem) {
+        problems[index] = problem;
+        problemEnd = Math.max(problemEnd, index + 1);
+    }
+
     private void parseRecords(RecordValues values, int firstRow) {
         for (int i = 0; i < values.getCount(); i++) {
             parseRecord(values, i, firstRow + i);
@@ -148,8 +167,7 @@ public final class RowDecoder {
         try {
             parser.parseRecord(values.getArray(), start, start + values.getLength(index), row);
         } catch (InvalidRecordException e) {
-            problems[index] = e.getMessage();
-            problemEnd = index + 1;
+            setProblem(index, String.valueOf(e.getMessage()));
         }
     }
 

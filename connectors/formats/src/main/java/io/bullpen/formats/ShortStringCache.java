@@ -1,6 +1,5 @@
 package io.bullpen.formats;
 
-import io.bullpen.data.RecordValues;
 import io.bullpen.data.StringDictionary;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +34,9 @@ final class ShortStringCache {
     private long[] slotHeads = {};
 
     private int slotBits;
-    private final long[] headDifferences = new long[RecordValues.CAPACITY];
-    private final long[] tags = new long[RecordValues.CAPACITY];
-    private final int[] slotIndexes = new int[RecordValues.CAPACITY];
+    private long[] headDifferences = {};
+    private long[] tags = {};
+    private int[] slotIndexes = {};
 
     /** Returns the positive key of a string of {@code length} bytes. */
     static long toKey(long tailBytes, int length) {
@@ -46,6 +45,13 @@ final class ShortStringCache {
 
     static int getLength(long key) {
         return (int) (key >>> LENGTH_SHIFT) - 1;
+    }
+
+    /** Makes room for {@link #findCodes} to look up {@code count} strings. */
+    void setBatchCapacity(int count) {
+        headDifferences = new long[count];
+        tags = new long[count];
+        slotIndexes = new int[count];
     }
 
     /** Empties the cache if it serves another dictionary, or is too small for this one. */

@@ -136,6 +136,17 @@ class AvroInputTest {
     }
 
     @Test
+    void readsNestedValues() {
+        DecoderComparison comparison = declareTable(
+                "next ROW<side VARCHAR, size INT>, levels ARRAY<DECIMAL(9, 6)>, a INT PATH '$.flags.a', second DOUBLE PATH '$.levels[1]'",
+                QUOTE,
+                "");
+        assertThat(comparison.decodeToText(FULL_QUOTE))
+                .isEqualTo("SELL|null|2|101.100000|7|2.0;SELL|null|2|2.000000|7|2.0");
+        comparison.compareMutations(List.of(FULL_QUOTE, SPARSE_QUOTE));
+    }
+
+    @Test
     void readsWidestTable() {
         String columns =
                 IntStream.range(1, 1000).mapToObj(i -> "c" + i + " INT").collect(Collectors.joining(","));

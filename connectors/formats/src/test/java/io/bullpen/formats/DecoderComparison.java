@@ -11,7 +11,7 @@ import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.SourceDecoder;
 import io.bullpen.reference.store.CommittedRecord;
-import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -55,14 +56,11 @@ final class DecoderComparison {
 
     static StreamTable parseTable(String columns, String options) {
         String sql =
-                "CREATE TABLE t (%s, \"event time\" TIMESTAMP, WATERMARK FOR \"event time\" AS \"event time\") WITH ('topic' = 't', %s)"
+                "CREATE TABLE t (%s, now TIMESTAMP METADATA FROM 'timestamp', WATERMARK FOR now AS now) WITH ('topic' = 't', %s)"
                         .formatted(columns, options);
-        StreamTable table = (StreamTable) ((Statement.CreateTable) StatementParser.parseStatement(
-                        SqlScript.splitStatements(sql).getFirst()))
-                .table();
-        int count = table.timeColumnIndex();
-        return table.withColumns(
-                table.columns().subList(0, count), table.sources().subList(0, count));
+        StreamTable table =
+                (StreamTable) ((Statement.CreateTable) StatementParser.parseStatement(SqlText.of(sql))).table();
+        return table.retainColumns(table.timeColumnIndex());
     }
 
     static byte[] mutateRecord(byte[] record, Random random) {
@@ -155,7 +153,7 @@ final class DecoderComparison {
 
     private List<List<Object>> decodeWithReference(byte[] record) {
         try {
-            return reference.decodeRows(0, new CommittedRecord(0, 0, null, record, null)).stream()
+            return reference.decodeRows(0, new CommittedRecord(0, 0, null, record, Map.of())).stream()
                     .map(Arrays::asList)
                     .toList();
         } catch (IOException _) {

@@ -2,6 +2,9 @@ package io.bullpen.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.plan.table.StreamTable;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,5 +51,32 @@ class JsonInputTest {
     void appliesDeclaredUnitToFractions() {
         DecoderComparison comparison = new DecoderComparison("t TIMESTAMP(6)", JSON + ", 'timestamp-unit' = 'ms'");
         assertThat(comparison.decodeToText("{'t':1740000000250.75}")).isEqualTo("2025-02-19T21:20:00.250750Z");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            data ROW<p INT, "P" INT, k ROW(o INT)>                 => {'data':{'P':2,'p':1,'k':{'o':'3'}}}          => 1|2|3
+            data ROW<x INT, y INT>, x INT PATH '$.data.x'          => {'data':{'x':1},'data':{'y':2}}               => null|2|null
+            data ROW<x INT>                                        => {'data':null}                                 => null
+            data ROW<x INT>                                        => {'data':[1]}  => column "data.x": expected an object, found JSON array
+            bid INT PATH '$.b[1][0]', c INT PATH '$["a.b"]."c d"'  => {'b':[[9],[7,8]],'a.b':{'c d':1}}             => 7|1
+            p INT PATH '$[1].p', s VARCHAR PATH '$[5]'             => [0,{'p':4}]                                   => 4|null
+            s VARCHAR, a ARRAY<INT>, b ARRAY<ROW<v VARCHAR>>       => {'a':[1,null,3],'b':[{'v':'x'}],'s':'A'}      => A|3|1|1|x;A|3|null|1|null;A|3|3|1|null
+            s VARCHAR, a ARRAY<INT>, b ARRAY<INT>                  => {'s':'A','a':[1,2],'a':[]}                    => A|0|null|null|null
+            trades ARRAY<ROW<p INT PATH '$[0]', q INT PATH '$[1]'>> PATH '$' => [['1',2],[3]]                       => 2|1|2;2|3|null
+            a ARRAY<INT>                                           => {'a':[1,true]} => column "a[]": expected INT, found JSON true
+            """)
+    void readsNestedValues(String columns, String record, String expected) {
+        DecoderComparison comparison = new DecoderComparison(columns, JSON);
+        assertThat(comparison.decodeToText(record)).isEqualTo(expected);
+        comparison.compareMutations(List.of(record.replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
+    }
+
+    @Test
+    void limitsArrayLength() {
+        DecoderComparison comparison = new DecoderComparison("a ARRAY<VARCHAR>", JSON);
+        String elements = "'x',".repeat(StreamTable.MAX_ARRAY_LENGTH - 1);
+        assertThat(comparison.decodeToText("{'a':[" + elements + "'y']}")).endsWith("2048|x;2048|y");
+        assertThat(comparison.decodeToText("{'a':[" + elements + "'y','z']}")).contains("more than 2048 elements");
     }
 }

@@ -54,6 +54,15 @@ class ProtobufInputTest {
     }
 
     @Test
+    void readsNestedAndRepeatedFields() throws Exception {
+        DecoderComparison comparison = declareTable(
+                "parent ROW<symbol VARCHAR>, levels ARRAY<DOUBLE>, fills ARRAY<ROW<quantity INT>>, second DOUBLE PATH '$.levels[1]'");
+        byte[] record = encodeTrades(FULL_TRADE, "fills { quantity: 4 } fills {} levels: 3");
+        assertThat(comparison.decodeToText(record)).isEqualTo("P|3|1.5|2|4|2.5;P|3|2.5|2|0|2.5;P|3|3.0|2|null|2.5");
+        comparison.compareMutations(List.of(record));
+    }
+
+    @Test
     void mergesConcatenatedMessagesAsTheLibraryDoes() throws Exception {
         DecoderComparison comparison =
                 declareTable("time TIMESTAMP(3), symbol VARCHAR, venue_id INT, venue_name VARCHAR");

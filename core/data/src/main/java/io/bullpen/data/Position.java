@@ -10,7 +10,7 @@ public record Position(
         @Stored("timeNanos") long timeNanos,
         @Stored("sequence") long sequence) implements Comparable<Position> {
     public static final Position BEGINNING = atTime(Long.MIN_VALUE);
-    private static final int OFFSET_BITS = 48;
+    public static final int OFFSET_BITS = 48;
 
     public static Position atTime(long timeNanos) {
         return new Position(timeNanos, Long.MIN_VALUE);

@@ -165,6 +165,6 @@ class WorkloadAcceptanceTest {
                 record.timestamp(),
                 record.key(),
                 record.value(),
-                heartbeat == null ? null : heartbeat.value());
+                heartbeat == null ? Map.of() : Map.of(heartbeat.key(), heartbeat.value()));
     }
 }

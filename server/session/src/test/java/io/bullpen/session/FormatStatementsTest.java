@@ -2,8 +2,13 @@ package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FormatStatementsTest extends SessionFixture {
     @Test
@@ -28,5 +33,76 @@ class FormatStatementsTest extends SessionFixture {
                 CREATE_TRADES.replace("'json'", "'avro', 'avro-schema' = '\"long\"'"),
                 SqlState.INVALID_TABLE_DEFINITION,
                 "expected an object, found Avro long");
+    }
+
+    @Test
+    void queriesNestedComputedAndMetadataColumns() throws Exception {
+        String message = "{'arg':{'id':'A'},'at':'2027-01-08 00:00:00','data':[{'px':'1.5'},{'px':'2'}],'tags':%s}"
+                .replace('\'', '"');
+        topics.appendRecord(
+                new LogPartition("trades", 1),
+                ByteSlice.ofUtf8("k"),
+                ByteSlice.ofUtf8(message.formatted("[]")),
+                Map.of("Trace", ByteSlice.ofUtf8("7")));
+        appendValue("trades", 1, message.formatted("[5,6,7]"));
+        execute("""
+                CREATE TABLE feed (ts AS CAST(at AS TIMESTAMP(3)), at VARCHAR, arg ROW<id VARCHAR>, name AS LOWER(arg.id),
+                  data ARRAY<ROW<px DECIMAL(4, 1)>>, tags ARRAY<INT>, k VARCHAR METADATA FROM 'key', "partition" INT METADATA,
+                  o BIGINT METADATA FROM 'offset' VIRTUAL, trace INT METADATA FROM 'headers.Trace', WATERMARK FOR ts AS ts)
+                WITH ('topic' = 'trades', 'format' = 'json')""");
+
+        assertThat(queryRows(
+                        "SELECT f.arg.id, name, CARDINALITY(tags), k, \"partition\", o, trace FROM feed f LIMIT 9"))
+                .containsExactly("A|a|0|k|1|0|7", "A|a|3|NULL|1|1|NULL");
+        assertThat(
+                        queryRows(
+                                "SELECT arg.*, d.px, SUM(px) OVER (ORDER BY ts ROWS UNBOUNDED PRECEDING) FROM feed CROSS JOIN UNNEST(feed.data) AS d LIMIT 9"))
+                .containsExactly("A|1.5|1.5", "A|2.0|3.5", "A|1.5|5.0", "A|2.0|7.0");
+        assertThat(queryRows("SELECT o, tag FROM feed, UNNEST(tags) t (tag) LIMIT 9"))
+                .containsExactly("1|5", "1|6", "1|7");
+        assertThat(queryRows("SELECT o, tags FROM feed LEFT JOIN UNNEST(tags) ON TRUE LIMIT 9"))
+                .containsExactly("0|NULL", "1|5", "1|6", "1|7");
+        assertThat(queryRows("DESCRIBE feed"))
+                .contains("column|name|VARCHAR AS LOWER(arg.id)", "column|k|VARCHAR METADATA FROM 'key'");
+        assertFails("SELECT tags[1] FROM feed", SqlState.FEATURE_NOT_SUPPORTED, "use UNNEST");
+        assertFails(
+                "SELECT 1 FROM feed, UNNEST(tags), UNNEST(data)", SqlState.FEATURE_NOT_SUPPORTED, "directly precedes");
+        assertFails("SELECT 1 FROM feed, UNNEST(k)", SqlState.DATATYPE_MISMATCH, "ARRAY column");
+    }
+
+    @Test
+    void derivesColumnsFromRegistry() throws Exception {
+        topics.getRegistry().registerSchema("trades-value", """
+                {'type':'record','name':'T','fields':[{'name':'tradeTime','type':{'type':'long','logicalType':'timestamp-micros'}},
+                 {'name':'raw','type':'bytes'},{'name':'legs','type':{'type':'array','items':{'type':'record','name':'Leg',
+                 'fields':[{'name':'p','type':['null','double']},{'name':'P','type':'int'},{'name':'parent','type':['null','T']}]}}}]}""".replace('\'', '"'));
+        String options =
+                " WITH ('topic' = 'trades', 'format' = 'avro-confluent', 'schema-registry-url' = 'http://localhost')";
+        assertFails(
+                "CREATE TABLE t" + options,
+                SqlState.INVALID_TABLE_DEFINITION,
+                "the columns are tradetime TIMESTAMP(6)");
+        execute("CREATE TABLE t (WATERMARK FOR tradeTime AS tradeTime)" + options);
+
+        assertThat(queryRows("DESCRIBE t"))
+                .startsWith(
+                        "column|tradetime|TIMESTAMP(6)",
+                        "column|legs.cardinality|INT",
+                        "column|legs[].p|DOUBLE",
+                        "column|legs[].P|INT");
+        assertThat(notices).contains("table \"t\" omits the fields that have no SQL type: raw, legs.parent");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            'avro-confluent'                                                            => needs the option 'schema-registry-url'
+            'protobuf'                                                                  => needs the option 'protobuf-descriptor-file'
+            'json', 'schema-registry-url' = 'https://user:secret@localhost'             => without credentials
+            'json', 'schema-registry.basic.auth.user.info' = 'user:secret'              => is a secret
+            'json', 'schema-registry.timeout' = '1'                                     => is unknown
+            'json', 'schema-registry-url' = 'http://localhost', 'schema-registry.ssl.truststore.type' = 'PEM' => with https
+            """)
+    void refusesSchemaOptionsThatCannotWork(String options, String expected) {
+        assertFails(CREATE_TRADES.replace("'json'", options), SqlState.INVALID_PARAMETER_VALUE, expected);
     }
 }

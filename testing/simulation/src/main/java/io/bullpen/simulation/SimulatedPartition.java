@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One partition with Kafka's visibility rules: readers stop at the first record of a transaction without a marker. */
@@ -208,6 +210,13 @@ final class SimulatedPartition {
         }
 
         @Override
+        public void rewind(int count) {
+            for (int remaining = count; remaining > 0; ) {
+                remaining -= entries.get(--offset) == null ? 0 : 1;
+            }
+        }
+
+        @Override
         public @Nullable ByteSlice getKey() {
             return getEntry().key();
         }
@@ -215,6 +224,11 @@ final class SimulatedPartition {
         @Override
         public @Nullable ByteSlice findHeader(String name) {
             return getEntry().headers().get(name);
+        }
+
+        @Override
+        public SortedMap<String, ByteSlice> listHeaders() {
+            return new TreeMap<>(getEntry().headers());
         }
 
         private Entry getEntry() {

@@ -7,6 +7,7 @@ import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
 import java.io.IOException;
@@ -47,7 +48,7 @@ public record Workload(
             if (!(StatementParser.parseStatement(text) instanceof Statement.CreateTable create)) {
                 throw new IllegalArgumentException(schemaFile + " may hold only CREATE TABLE statements");
             }
-            if (create.table() instanceof StreamTable stream) {
+            if (QueryTranslator.translateTable(create) instanceof StreamTable stream) {
                 streams.add(stream);
                 tableStatements.add(removeOptions(text.text()) + formatOptions(stream.options(), streamOptions));
             } else {

@@ -101,7 +101,7 @@ public final class StoredInput {
         List<CommittedRecord> records = topics.computeIfAbsent(
                         topic, _ -> List.of(new ArrayList<>(), new ArrayList<>()))
                 .get(partition);
-        records.add(new CommittedRecord(records.size(), APPEND_MILLIS, encodeText(key), encodeText(value), null));
+        records.add(new CommittedRecord(records.size(), APPEND_MILLIS, encodeText(key), encodeText(value), Map.of()));
     }
 
     /** Appends the records of the example in docs/semantics.md, whose table watermark is 1 s. */

@@ -38,7 +38,7 @@ final class DialectRewriter {
             true, union, unknown, using, values, when, where, window, with""");
     private static final Set<String> LITERAL_KEYWORDS = Set.of("false", "null", "true", "unknown");
     private static final Set<String> KEYWORD_PAIRS = splitList("""
-            cast (, ceil (, ceiling (, extract (, filter (, floor (, substring (, trim (, ( both,
+            cast (, ceil (, ceiling (, extract (, filter (, floor (, substring (, trim (, unnest (, ( both,
             ( leading, ( trailing, as of, current row, fetch first, fetch next, for system_time, ignore nulls,
             nulls first, nulls last, partition by, respect nulls, row only, rows only, unbounded following,
             unbounded preceding""");

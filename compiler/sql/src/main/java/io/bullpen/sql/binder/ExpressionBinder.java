@@ -134,6 +134,10 @@ final class ExpressionBinder {
             case CAST -> bindCast(call);
             case TRIM -> bindTrim(call);
             case SELECT, WITH, ORDER_BY, SCALAR_QUERY, EXISTS, SOME, ALL -> throw createSubqueryError(call);
+            case ITEM, DOT ->
+                throw context.createUnsupportedError(
+                        call,
+                        "subscripts are not supported; use UNNEST, or add a column with a path such as PATH '$.bids[0]'");
             case ROW ->
                 throw context.createUnsupportedError(
                         call, "row values are not supported; remove the parentheses, or compare each column");
@@ -144,6 +148,9 @@ final class ExpressionBinder {
     private Expression bindOrdinaryCall(SqlCall call) {
         if (call.getFunctionQuantifier() != null) {
             throw context.createUnsupportedError(call, "DISTINCT and ALL apply only to aggregates; remove the keyword");
+        }
+        if (SqlNodes.getFunctionName(call).equals("CARDINALITY") && call.operandCount() == 1) {
+            return ArrayBinder.resolveLength(context, scope, call.operand(0));
         }
         boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
         List<Expression> operands = new ArrayList<>();

@@ -43,15 +43,24 @@ record NameScope(List<Field> fields) {
         return new NameScope(Stream.concat(fields.stream(), others.stream()).toList());
     }
 
-    /** Returns the fields that a column name, {@code *} or {@code table.*} matches. */
+    /** Returns the fields that a column name, {@code *} or {@code table.*} matches. The field of a ROW is the column {@code row.field}. */
     List<Field> findFields(SqlIdentifier identifier) {
         List<String> names = identifier.names;
-        String qualifier = String.join(".", names.subList(0, names.size() - 1));
-        return fields.stream()
-                .filter(field ->
-                        qualifier.isEmpty() ? !field.hidden() : field.table().equals(qualifier))
-                .filter(field -> identifier.isStar() || field.name().equals(names.getLast()))
-                .toList();
+        for (int qualifierLength = names.size() - 1; ; qualifierLength--) {
+            String qualifier = String.join(".", names.subList(0, qualifierLength));
+            String name = String.join(".", names.subList(qualifierLength, names.size()));
+            List<Field> matches = fields.stream()
+                    .filter(field -> qualifier.isEmpty()
+                            ? !field.hidden()
+                            : field.table().equals(qualifier))
+                    .filter(field -> identifier.isStar()
+                            ? field.name().startsWith(name)
+                            : field.name().equals(name))
+                    .toList();
+            if (!matches.isEmpty() || qualifierLength == 0) {
+                return matches;
+            }
+        }
     }
 
     Field resolveField(SqlIdentifier identifier) {

@@ -1,7 +1,6 @@
 package io.bullpen.sql.binder;
 
 import io.bullpen.data.Column;
-import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
@@ -14,6 +13,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 
@@ -56,10 +56,9 @@ final class QueryBinder {
                 ordered.fetch == null ? null : bindRowCount(ordered.fetch));
     }
 
-    Expression bindExpression(String table, List<Column> columns, SqlType type) {
+    Expression bindExpression(String table, List<Column> columns, UnaryOperator<Expression> converter) {
         return new ExpressionBinder(context, NameScope.declareColumns(context, table, columns))
-                .bindExpression(
-                        syntax.parseExpression(), value -> Coercions.requireType(value, type, "the expression"));
+                .bindExpression(syntax.parseExpression(), converter);
     }
 
     private Relation bindRelation(SqlNode query, Collection<? extends Table> tables) {

@@ -7,6 +7,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
 import java.util.Collection;
 import java.util.List;
 
@@ -33,6 +34,19 @@ public final class QueryTranslator {
 
     /** Translates a scalar expression over the {@code columns} of {@code table}, and converts it to {@code type}. */
     public static Expression translateExpression(SqlText expression, String table, List<Column> columns, SqlType type) {
-        return new QueryBinder(expression).bindExpression(table, columns, type);
+        return new QueryBinder(expression)
+                .bindExpression(table, columns, value -> Coercions.requireType(value, type, "the expression"));
+    }
+
+    /** Translates the expression of a computed column. */
+    public static Expression translateColumn(SqlText expression, List<Column> columns) {
+        return new QueryBinder(expression).bindExpression("", columns, Coercions::requireStorable);
+    }
+
+    /** Returns the table of {@code statement}, which must list its columns, with those that are computed. */
+    public static Table translateTable(Statement.CreateTable statement) {
+        return statement.pending() == null
+                ? statement.table()
+                : statement.pending().buildTable(List.of(), QueryTranslator::translateColumn);
     }
 }

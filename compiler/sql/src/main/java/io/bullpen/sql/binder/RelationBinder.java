@@ -2,7 +2,6 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
@@ -123,16 +122,20 @@ final class RelationBinder {
     }
 
     private Relation buildScan(StreamTable table) {
-        NameScope scope = NameScope.declareColumns(context, table.name(), table.columns());
+        NameScope scope = NameScope.declareColumns(context, table.name(), table.listRecordColumns());
         Expression eventTime = table.timeColumnIndex() < 0
                 ? null
-                : scope.fields().get(table.timeColumnIndex()).expression();
-        return new Relation(new LogicalNode.Scan(table), scope, eventTime, null);
+                : context.declareColumn(table.columns().get(table.timeColumnIndex()));
+        return new Relation(ArrayBinder.buildRecordScan(table), scope, eventTime, null);
     }
 
     private Relation bindJoin(SqlJoin join, int depth) {
         Relation input = bindRelation(join.getLeft(), depth);
         SqlNode right = SqlNodes.unwrapCall(join.getRight(), SqlKind.AS);
+        if (right.getKind() == SqlKind.UNNEST) {
+            return ArrayBinder.bindUnnest(
+                    context, join, (SqlCall) right, input, elements -> applyRightAlias(elements, join));
+        }
         if (right instanceof SqlSnapshot snapshot
                 && !new ExpressionBinder(context, input.scope())
                         .bindExpression(snapshot.getPeriod())
@@ -155,9 +158,12 @@ final class RelationBinder {
                         column.name(),
                         context.createColumn(column.name(), column.type(), outer || column.nullable())))
                 .toList());
-        NameScope aliased =
-                join.getRight().getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) join.getRight()) : scope;
+        NameScope aliased = applyRightAlias(scope, join);
         return new JoinBinder(context, join, input, table, aliased).bindJoin();
+    }
+
+    private NameScope applyRightAlias(NameScope scope, SqlJoin join) {
+        return join.getRight().getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) join.getRight()) : scope;
     }
 
     private NameScope applyAlias(NameScope scope, SqlCall alias) {

@@ -6,6 +6,8 @@ import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +87,7 @@ public final class BatchCursor implements RecordCursor {
 
     @Override
     public @Nullable ByteSlice findHeader(String name) {
-        ByteReader headers = records.openReader(getValueOffset() + Math.max(getValueLength(), 0));
+        ByteReader headers = openHeaders();
         ByteSlice lastValue = null;
         for (int remaining = headers.readVarintAsInt(); remaining > 0; remaining--) {
             String headerName = headers.readString();
@@ -95,6 +97,25 @@ public final class BatchCursor implements RecordCursor {
             }
         }
         return lastValue;
+    }
+
+    @Override
+    public SortedMap<String, ByteSlice> listHeaders() {
+        ByteReader headers = openHeaders();
+        SortedMap<String, ByteSlice> values = new TreeMap<>();
+        for (int remaining = headers.readVarintAsInt(); remaining > 0; remaining--) {
+            values.compute(headers.readString(), (_, _) -> readField(headers));
+        }
+        return values;
+    }
+
+    @Override
+    public void rewind(int count) {
+        current -= count;
+    }
+
+    private ByteReader openHeaders() {
+        return records.openReader(getValueOffset() + Math.max(getValueLength(), 0));
     }
 
     private static @Nullable ByteSlice readField(ByteReader source) {

@@ -2,6 +2,8 @@ package io.bullpen.environment.log;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
+import java.util.Objects;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over records in offset order. The bytes of a record are valid until the cursor advances. */
@@ -44,6 +46,14 @@ public interface RecordCursor {
     /** Returns the value of the last header called {@code name}, or null. */
     @Nullable
     ByteSlice findHeader(String name);
+
+    /** Returns the last value of each header, in the order of their names, without those that are null. */
+    SortedMap<String, ByteSlice> listHeaders();
+
+    /** Moves back by {@code count} records, which must stay among those of the last {@link #peekValues}. */
+    default void rewind(int count) {
+        Objects.checkIndex(count, 1);
+    }
 
     default @Nullable ByteSlice getValue() {
         return getValueLength() < 0 ? null : new ByteSlice(getValueArray(), getValueOffset(), getValueLength());

@@ -65,6 +65,20 @@ public record StreamTable(
                 List.of());
     }
 
+    /** Returns true if a record can have several rows. */
+    public boolean hasArrays() {
+        return sources.contains(new ColumnSource.RowNumber());
+    }
+
+    /** Returns the columns that a query can name without UNNEST. */
+    public List<Column> listRecordColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(index ->
+                        !sources.get(index).isArrayElement() && !(sources.get(index) instanceof ColumnSource.RowNumber))
+                .mapToObj(columns::get)
+                .toList();
+    }
+
     /** Returns the columns that are fields of the record's value. */
     public List<Column> listFieldColumns() {
         return IntStream.range(0, columns.size())
@@ -117,5 +131,10 @@ public record StreamTable(
                 partitioning,
                 options,
                 newSources);
+    }
+
+    /** Returns the table as it was when it had only the first {@code count} columns. */
+    public StreamTable retainColumns(int count) {
+        return withColumns(columns.subList(0, count), sources.subList(0, count));
     }
 }

@@ -8,6 +8,8 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * block:  | start offset | end offset | leader epoch | record* |
- * record: | offset - start offset | timestamp | 1 if the broker set it: byte | key field | value field | heartbeat header field |
+ * record: | offset - start offset | timestamp | 1 if the broker set it: byte | key field | value field | header count | (name field | value field)* |
  * </pre>
  *
  * @param offsets includes transaction markers and aborted records, so a block can be empty
@@ -35,7 +37,12 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
             block.writeByte(record.hasLogAppendTime() ? 1 : 0);
             writeField(block, record.getKey());
             writeField(block, record.getValue());
-            writeField(block, record.findHeader(RecordCursor.HEARTBEAT_HEADER));
+            SortedMap<String, ByteSlice> headers = record.listHeaders();
+            block.writeVarint(headers.size());
+            headers.forEach((name, value) -> {
+                block.writeString(name);
+                block.writeSlice(value);
+            });
         }
         return block.toSlice();
     }
@@ -74,7 +81,7 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         private boolean logAppendTime;
         private @Nullable ByteSlice key;
         private @Nullable ByteSlice value;
-        private @Nullable ByteSlice heartbeat;
+        private SortedMap<String, ByteSlice> headers = new TreeMap<>();
 
         Cursor(ByteReader source, long baseOffset, long firstOffset) {
             this.source = source;
@@ -90,7 +97,10 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
                 logAppendTime = source.readByte() == 1;
                 key = readField();
                 value = readField();
-                heartbeat = readField();
+                headers = new TreeMap<>();
+                for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
+                    headers.put(source.readString(), source.readSlice());
+                }
                 if (offset >= firstOffset) {
                     return true;
                 }
@@ -135,7 +145,12 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
 
         @Override
         public @Nullable ByteSlice findHeader(String name) {
-            return name.equals(RecordCursor.HEARTBEAT_HEADER) ? heartbeat : null;
+            return headers.get(name);
+        }
+
+        @Override
+        public SortedMap<String, ByteSlice> listHeaders() {
+            return headers;
         }
 
         private @Nullable ByteSlice readField() {

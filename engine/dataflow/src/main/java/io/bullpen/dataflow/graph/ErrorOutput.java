@@ -8,6 +8,7 @@ import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.RowErrorListener;
@@ -22,10 +23,12 @@ public final class ErrorOutput {
     private static final Json JSON = new Json();
 
     private final StandingQuery query;
+    private final SequenceLayout layout;
     private final OutputBuffers buffers;
 
     ErrorOutput(StandingQuery query, OutputBuffers buffers) {
         this.query = query;
+        layout = SequenceLayout.of(query.plan().findStream());
         this.buffers = buffers;
     }
 
@@ -60,8 +63,8 @@ public final class ErrorOutput {
         fields.put("query_id", query.id());
         fields.put("reason", error.getReason());
         fields.put("event_time", Instant.EPOCH.plusNanos(position.timeNanos()).toString());
-        fields.put("partition", sourceRow ? Position.getPartition(position.sequence()) : null);
-        fields.put("offset", sourceRow ? Position.getOffset(position.sequence()) : null);
+        fields.put("partition", sourceRow ? layout.getPartition(position.sequence()) : null);
+        fields.put("offset", sourceRow ? layout.getOffset(position.sequence()) : null);
         EncodedRecords.appendRecord(buffers.openWriters()[0], ByteSlice.ofUtf8(query.name()), JSON.encodeValue(fields));
         buffers.addRowCount(0, 1);
     }

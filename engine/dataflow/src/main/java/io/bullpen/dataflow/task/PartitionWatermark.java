@@ -77,7 +77,7 @@ public final class PartitionWatermark {
         RecordClassifier.Kind checked = arrivalCheck.checkRecord(kind, record, classifier, watermarkNanos);
         long timeNanos = classifier.getTimeNanos();
         if (checked == RecordClassifier.Kind.ROW) {
-            if (timeNanos < watermarkNanos) {
+            if (classifier.getMinTimeNanos() < watermarkNanos) {
                 return RecordClassifier.Kind.LATE;
             }
             raiseWatermark(subtractLateness(Math.min(timeNanos, classifier.getTimeCapNanos())));

@@ -2,10 +2,9 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
-import io.bullpen.data.RecordValues;
 import io.bullpen.data.Vector;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.formats.RowDecoder;
+import io.bullpen.formats.RecordDecoder;
 import io.bullpen.formats.confluent.ConfluentFormat;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -22,23 +21,25 @@ import org.jspecify.annotations.Nullable;
 /** Decodes source records and applies every rule that does not depend on the partition's watermark. */
 public final class RecordClassifier {
     public static final String HEARTBEAT_HEADER = RecordCursor.HEARTBEAT_HEADER;
-    public static final int MAX_VALUE_BYTES = 1 << 20;
+    public static final int MAX_VALUE_BYTES = RecordDecoder.MAX_VALUE_BYTES;
     private static final int MAX_REQUESTED_SCHEMAS = 16;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final StreamTable table;
-    private final RecordValues values = new RecordValues();
+
     private final int timeColumnIndex;
     private final @Nullable SourcePartitioning partitioning;
     private final boolean usesLogTimestamp;
     private final boolean usesRegistry;
     private final long maxFutureSkewNanos;
     private SchemaHistory history;
-    private RowDecoder decoder;
+    private RecordDecoder decoder;
     /** True if a schema was registered after records had named it, so that a record can decode and still be rejected. */
     private boolean hasLateSchema;
 
-    private int firstDecodedRow;
+    private int nextIndex;
+    private int rowCount;
+    private long minTimeNanos;
     private long timeNanos;
     private long timeCapNanos = Long.MAX_VALUE;
     private String detail = "";
@@ -65,7 +66,7 @@ public final class RecordClassifier {
     public RecordClassifier(StreamEntry stream) {
         table = stream.table();
         history = stream.schemaHistory();
-        decoder = RowDecoder.create(table, history);
+        decoder = new RecordDecoder(table, history);
         timeColumnIndex = table.timeColumnIndex();
         partitioning = table.partitioning();
         usesRegistry = table.format().usesRegistry();
@@ -81,7 +82,7 @@ public final class RecordClassifier {
     /** Applies to the records that are decoded from now on. */
     public void setHistory(SchemaHistory newHistory) {
         if (!newHistory.schemas().keySet().equals(history.schemas().keySet())) {
-            decoder = RowDecoder.create(table, newHistory);
+            decoder = new RecordDecoder(table, newHistory);
         }
         history = newHistory;
         hasLateSchema = history.missingSchemas().stream()
@@ -107,7 +108,7 @@ public final class RecordClassifier {
 
     /** Classifies the cursor's current record, and decodes its value into {@code row} of {@code columns}. */
     public Kind classifyRecord(int partition, RecordCursor record, Vector[] columns, int row) {
-        decodeRecords(record, 1, columns, row);
+        decodeRecords(partition, record, 1, columns, row);
         return classifyDecodedRecord(partition, record, columns, row);
     }
 
@@ -115,16 +116,15 @@ public final class RecordClassifier {
      * Decodes the cursor's current record and some of its successors, at most {@code maxCount} in all, into the rows from
      * {@code firstRow} on. Returns their number.
      */
-    int decodeRecords(RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
-        record.peekValues(values, maxCount);
-        values.clearUnreadableValues(MAX_VALUE_BYTES);
-        decoder.decodeRows(values, columns, firstRow);
-        firstDecodedRow = firstRow;
-        return values.getCount();
+    int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+        nextIndex = 0;
+        return decoder.decodeRecords(partition, record, maxCount, columns, firstRow);
     }
 
-    /** Classifies the cursor's current record, which the last {@link #decodeRecords} has put in {@code row}. */
+    /** Classifies the cursor's current record, which is the next of the last {@link #decodeRecords} and starts in {@code row}. */
     Kind classifyDecodedRecord(int partition, RecordCursor record, Vector[] columns, int row) {
+        int index = nextIndex++;
+        rowCount = decoder.getRowCount(index);
         if (record.getValueLength() < 0) {
             return classifyHeartbeat(record);
         }
@@ -133,7 +133,7 @@ public final class RecordClassifier {
                     Kind.INVALID_RECORD,
                     "the value has %d bytes; the limit is %d".formatted(record.getValueLength(), MAX_VALUE_BYTES));
         }
-        String problem = decoder.getProblem(row - firstDecodedRow);
+        String problem = decoder.getProblem(index);
         if (usesRegistry && (problem != null || hasLateSchema)) {
             int id = readSchemaId(record);
             if (history.isMissing(id, partition, record.getOffset())) {
@@ -146,20 +146,26 @@ public final class RecordClassifier {
         if (problem != null) {
             return rejectRecord(Kind.INVALID_RECORD, problem);
         }
-        Vector times = columns[timeColumnIndex];
-        if (times.getMark(row) != Vector.PRESENT) {
-            return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
+        Kind kind = checkRow(partition, columns, row);
+        timeNanos = columns[timeColumnIndex].getWords()[row];
+        minTimeNanos = timeNanos;
+        if (rowCount > 1) {
+            kind = checkAllRows(partition, columns, row);
         }
-        if (partitioning != null
-                && partitioning.computePartition(columns[partitioning.columnIndex()], row) != partition) {
-            return rejectRecord(
-                    Kind.WRONG_PARTITION, "the 'partitioned-by' column does not hash to partition " + partition);
-        }
-        timeNanos = times.getWords()[row];
-        return checkLogTimestamp(record, Kind.ROW);
+        return kind == Kind.ROW ? checkLogTimestamp(record, kind) : kind;
     }
 
-    /** Returns the event time of the last row, or the watermark that the last heartbeat declares. */
+    /** Returns the number of rows that the last record occupies. */
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the lowest event time among the rows of the last record. */
+    long getMinTimeNanos() {
+        return minTimeNanos;
+    }
+
+    /** Returns the highest event time among the rows of the last record, or the watermark that the last heartbeat declares. */
     public long getTimeNanos() {
         return timeNanos;
     }
@@ -172,6 +178,29 @@ public final class RecordClassifier {
     /** Returns why the last record was rejected. */
     public String getDetail() {
         return detail;
+    }
+
+    private Kind checkRow(int partition, Vector[] columns, int row) {
+        if (columns[timeColumnIndex].getMark(row) != Vector.PRESENT) {
+            return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
+        }
+        if (partitioning != null
+                && partitioning.computePartition(columns[partitioning.columnIndex()], row) != partition) {
+            return rejectRecord(
+                    Kind.WRONG_PARTITION, "the 'partitioned-by' column does not hash to partition " + partition);
+        }
+        return Kind.ROW;
+    }
+
+    private Kind checkAllRows(int partition, Vector[] columns, int firstRow) {
+        Kind kind = Kind.ROW;
+        for (int row = firstRow; row < firstRow + rowCount && kind != Kind.INVALID_RECORD; row++) {
+            Kind rowKind = checkRow(partition, columns, row);
+            kind = rowKind == Kind.ROW ? kind : rowKind;
+            timeNanos = Math.max(timeNanos, columns[timeColumnIndex].getWords()[row]);
+            minTimeNanos = Math.min(minTimeNanos, columns[timeColumnIndex].getWords()[row]);
+        }
+        return kind;
     }
 
     private Kind classifyHeartbeat(RecordCursor record) {

@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a reader's accepted rows until a step releases them. Rows are never sorted in memory; instead, an ordered
@@ -42,6 +43,10 @@ final class RowBuffer implements AutoCloseable {
 
     private final int[] selection;
     private final Vector[] gathered;
+
+    /** Receives the records of a table with arrays, whose rows may not fit the open chunk. */
+    private final @Nullable RowChunk stagedChunk;
+
     private RowChunk openChunk;
     private long closedBytes;
     private int weightSinceSample;
@@ -54,22 +59,29 @@ final class RowBuffer implements AutoCloseable {
         fixedRowBytes = (table.columns().size() + 1) * Long.BYTES;
         selection = new int[chunkCapacity];
         gathered = new RowChunk(table).getColumns();
+        stagedChunk = table.hasArrays() ? new RowChunk(table) : null;
         openChunk = new RowChunk(table);
         openChunk.reset(chunkCapacity, openChunk);
     }
 
-    /** Returns the chunk into whose free rows records are decoded. */
-    RowChunk getOpenChunk() {
-        return openChunk;
+    /** Returns the vectors into which the next records are decoded, from {@link #getFirstDecodedRow} on. */
+    Vector[] beginDecoding() {
+        return stagedChunk == null ? openChunk.getColumns() : stagedChunk.beginStaging(openChunk);
+    }
+
+    int getFirstDecodedRow() {
+        return stagedChunk == null ? openChunk.getRowCount() : 0;
     }
 
     int getFreeRowCount() {
         return chunkCapacity - openChunk.getRowCount();
     }
 
-    /** Keeps a decoded {@code row} of the open chunk, and discards the decoded rows before it. */
+    /** Keeps a decoded {@code row}, and discards the decoded rows before it. */
     void acceptRow(int row, long timeNanos, long sequence, int recordBytes) {
-        if (row != openChunk.getRowCount()) {
+        if (stagedChunk != null) {
+            openChunk.copyRow(stagedChunk, row);
+        } else if (row != openChunk.getRowCount()) {
             openChunk.moveRow(row);
         }
         int extraWeight = recordBytes / BYTES_PER_WEIGHT;

@@ -72,6 +72,29 @@ public final class RowChunk {
         }
     }
 
+    /** Empties this chunk, and makes it the place to decode records whose rows are then copied to {@code target}. */
+    public Vector[] beginStaging(RowChunk target) {
+        reset(0, target);
+        return columns;
+    }
+
+    /** Copies {@code row} of {@code staged} to index {@link #getRowCount}, and returns its event time. */
+    public long copyRow(RowChunk staged, int row) {
+        for (int index = 0; index < columns.length - 1; index++) {
+            Vector source = staged.columns[index];
+            Vector target = columns[index];
+            long word = source.getWords()[row];
+            target.setMark(rowCount, source.getMark(row));
+            target.setWide(rowCount, source.getHighWord(row), word);
+            if (source.getType().kind() == TypeKind.VARCHAR && source.getDictionary() != target.getDictionary()) {
+                target.getWords()[rowCount] = source.getMark(row) == Vector.PRESENT
+                        ? target.getDictionary().intern(source.getDictionary(), (int) word)
+                        : 0;
+            }
+        }
+        return times.getWords()[rowCount];
+    }
+
     /** Keeps the row that has been decoded at index {@link #getRowCount}. */
     public void acceptRow(long timeNanos, long sequence, int rowBytes) {
         sequences.getWords()[rowCount++] = sequence;

@@ -15,6 +15,7 @@ import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.statistics.RowSampler;
 import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class SourceReader {
     private final TruncationGuard truncationGuard;
     private final RowBuffer buffer;
     private final RowSampler sampler;
+    private final SequenceLayout sequences;
     private @Nullable LogReader reader;
 
     private long catalogVersion;
@@ -53,6 +55,7 @@ final class SourceReader {
         this.sink = sink;
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
+        sequences = SequenceLayout.of(stream.table());
         sideOutputs = new SideOutputs(context, stream, sink);
         truncationGuard =
                 new TruncationGuard(stream.table().topic(), context.generation().recovery());
@@ -222,13 +225,15 @@ final class SourceReader {
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched) {
         SourcePoint start = partition.getPoint();
         maxFetchedTimeNanos = Long.MIN_VALUE;
+        sequences.checkRange(partition.getIndex(), fetched.nextOffset());
         RecordCursor record = fetched.records();
         partition.getWatermark().setClock(context.scope().getEpochNanos());
         while (!partition.isAwaitingCatalog() && record.advance()) {
-            RowChunk chunk = buffer.getOpenChunk();
-            int firstRow = chunk.getRowCount();
-            int count = classifier.decodeRecords(record, buffer.getFreeRowCount(), chunk.getColumns(), firstRow);
-            RecordCounts counts = consumeDecodedRecords(partition, record, chunk.getColumns(), firstRow, count);
+            Vector[] columns = buffer.beginDecoding();
+            int firstRow = buffer.getFirstDecodedRow();
+            int count =
+                    classifier.decodeRecords(partition.getIndex(), record, buffer.getFreeRowCount(), columns, firstRow);
+            RecordCounts counts = consumeDecodedRecords(partition, record, columns, firstRow, count);
             partition.addCounts(counts);
             context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
         }
@@ -251,23 +256,23 @@ final class SourceReader {
         int acceptedCount = 0;
         int lateCount = 0;
         int rejectedCount = 0;
+
+        int remainingCount = count;
         int row = firstRow;
         do {
             RecordClassifier.Kind kind = watermark.applyRecord(
                     classifier.classifyDecodedRecord(partition.getIndex(), record, columns, row), record, classifier);
-            long timeNanos = classifier.getTimeNanos();
+            int rowCount = classifier.getRowCount();
             if (kind == RecordClassifier.Kind.ROW) {
-                long sequence = Position.toSequence(partition.getIndex(), record.getOffset());
-                if (!restored.isAbove(timeNanos, sequence)) {
-                    if (sampler.countRow()) {
-                        sampler.sampleRow(columns, row, sequence);
-                    }
-                    buffer.acceptRow(row, timeNanos, sequence, record.getValueLength());
-                    maxFetchedTimeNanos = Math.max(maxFetchedTimeNanos, timeNanos);
+                long sequence = sequences.toSequence(partition.getIndex(), record.getOffset());
+                if (rowCount > 1) {
+                    acceptArrayRows(columns, row, sequence, record.getValueLength());
+                } else if (!restored.isAbove(classifier.getTimeNanos(), sequence)) {
+                    acceptRow(columns, row, classifier.getTimeNanos(), sequence, record.getValueLength());
                 }
                 acceptedCount++;
             } else if (kind == RecordClassifier.Kind.LATE) {
-                sideOutputs.addLate(partition, record, timeNanos);
+                sideOutputs.addLate(partition, record, classifier.getMinTimeNanos());
                 lateCount++;
             } else if (kind == RecordClassifier.Kind.UNDECIDED) {
                 undecidedOffset = record.getOffset();
@@ -282,7 +287,28 @@ final class SourceReader {
                 partition.setLastRejection(classifier.getDetail());
                 rejectedCount++;
             }
-        } while (++row < firstRow + count && record.advance());
+            row += rowCount;
+        } while (--remainingCount > 0 && record.advance());
         return new RecordCounts(acceptedCount, lateCount, rejectedCount);
+    }
+
+    private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
+        long[] times = columns[stream.table().timeColumnIndex()].getWords();
+        int rowCount = classifier.getRowCount();
+        for (int index = 0; index < rowCount; index++) {
+            long timeNanos = times[firstRow + index];
+            if (!context.getCheckpoint().position().isAbove(timeNanos, firstSequence + index)) {
+                acceptRow(columns, firstRow + index, timeNanos, firstSequence + index, recordBytes / rowCount);
+            }
+        }
+    }
+
+    private void acceptRow(Vector[] columns, int row, long timeNanos, long sequence, int rowBytes) {
+        if (sampler.countRow()) {
+            sampler.sampleRow(
+                    columns, row, Position.toSequence(sequences.getPartition(sequence), sequences.getOffset(sequence)));
+        }
+        buffer.acceptRow(row, timeNanos, sequence, rowBytes);
+        maxFetchedTimeNanos = Math.max(maxFetchedTimeNanos, timeNanos);
     }
 }

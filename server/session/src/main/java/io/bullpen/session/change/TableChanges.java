@@ -12,12 +12,16 @@ import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.formats.RecordFormat;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.source.DerivedColumns;
 import io.bullpen.session.source.TopicSample;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.StreamDefinition;
+import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.lexer.Intervals;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** {@code CREATE TABLE}, {@code ALTER TABLE ... SET} and {@code DROP TABLE}. */
 final class TableChanges {
@@ -49,8 +54,11 @@ final class TableChanges {
                 StreamTable table = bindCluster(declared);
                 yield context.log()
                         .describeTopic(table.topic())
-                        .thenCompose(topic ->
-                                createStream(table, topic.orElseThrow(() -> createMissingTopicError(declared))));
+                        .thenApply(topic -> topic.orElseThrow(() -> createMissingTopicError(declared)))
+                        .thenComposeAsync(
+                                topic -> completeTable(table, statement.pending(), topic)
+                                        .thenCompose(complete -> createStream(complete, topic)),
+                                context.executor());
             }
         };
     }
@@ -86,7 +94,33 @@ final class TableChanges {
         }
     }
 
+    private CompletableFuture<StreamTable> completeTable(
+            StreamTable table, @Nullable StreamDefinition pending, TopicDescription topic) {
+        if (pending == null) {
+            return CompletableFuture.completedFuture(table);
+        }
+        CompletableFuture<List<String>> derivation = pending.listsFields()
+                ? CompletableFuture.completedFuture(List.of())
+                : DerivedColumns.deriveColumns(
+                        context.log(), context.executor(), createEntry(table, topic), context.notices());
+        return derivation.thenApplyAsync(
+                derived -> bindCluster(pending.buildTable(derived, QueryTranslator::translateColumn)),
+                context.executor());
+    }
+
+    private static StreamEntry createEntry(StreamTable table, TopicDescription topic) {
+        return new StreamEntry(
+                        bindPartitionCount(table, topic.partitionCount()),
+                        topic.id(),
+                        topic.partitionCount(),
+                        List.of(),
+                        Map.of())
+                .withTiming(applyOptions(StreamTiming.DEFAULT, table.options()))
+                .withSchemaHistory(RecordFormat.of(table.format()).loadSchemas(table));
+    }
+
     private CompletableFuture<Catalog> createStream(StreamTable table, TopicDescription topic) {
+        SequenceLayout.of(table).checkRange(topic.partitionCount() - 1, 0);
         if (topic.compacted()) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -101,14 +135,7 @@ final class TableChanges {
                                             RemoteTopic.extractName(table.topic()),
                                             String.join(", ", topic.missingSafeguards())));
         }
-        StreamEntry entry = new StreamEntry(
-                        bindPartitionCount(table, topic.partitionCount()),
-                        topic.id(),
-                        topic.partitionCount(),
-                        List.of(),
-                        Map.of())
-                .withTiming(applyOptions(StreamTiming.DEFAULT, table.options()))
-                .withSchemaHistory(RecordFormat.of(table.format()).loadSchemas(table));
+        StreamEntry entry = createEntry(table, topic);
         return TopicSample.checkDefinition(context.log(), context.executor(), entry, context.notices())
                 .thenCompose(sampled ->
                         OutputTopics.createSideOutputs(context, table.name()).thenApply(_ -> sampled))

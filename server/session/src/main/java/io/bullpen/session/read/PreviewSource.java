@@ -1,6 +1,6 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
 import io.bullpen.dataflow.task.PartitionWatermark;
 import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.dataflow.task.RowChunk;
@@ -8,6 +8,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.confluent.RegistryClient;
 import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.SequenceLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +24,8 @@ final class PreviewSource implements AutoCloseable {
     private final TopicReader reader;
     private final RecordClassifier classifier;
     private final PendingRows rows;
+    private final RowChunk stagedChunk;
+    private final SequenceLayout sequences;
     private final long startNanos;
     private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
@@ -35,6 +38,8 @@ final class PreviewSource implements AutoCloseable {
                 input.catalog().getStream(input.table().name()).withTable(input.table()));
         this.input = input;
         rows = new PendingRows(input.table());
+        stagedChunk = new RowChunk(input.table());
+        sequences = SequenceLayout.of(input.table());
         watermarks = new PartitionWatermark[ranges.size()];
         Arrays.setAll(watermarks, input::createWatermark);
         maxTimes = new long[ranges.size()];
@@ -80,11 +85,9 @@ final class PreviewSource implements AutoCloseable {
     }
 
     private void addRecord(int partition, RecordCursor record) throws InterruptedException {
-        RowChunk chunk = rows.openChunk();
+        Vector[] columns = stagedChunk.beginStaging(rows.openChunk());
         RecordClassifier.Kind kind = watermarks[partition].applyRecord(
-                classifier.classifyRecord(partition, record, chunk.getColumns(), chunk.getRowCount()),
-                record,
-                classifier);
+                classifier.classifyRecord(partition, record, columns, 0), record, classifier);
         if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
             RegistryClient registry = new RegistryClient(
                     input.topic().log().getRegistryTransport(),
@@ -96,13 +99,14 @@ final class PreviewSource implements AutoCloseable {
             addRecord(partition, record);
             return;
         }
-        long timeNanos = classifier.getTimeNanos();
-        if (kind == RecordClassifier.Kind.ROW) {
+        for (int row = 0; kind == RecordClassifier.Kind.ROW && row < classifier.getRowCount(); row++) {
+            RowChunk chunk = rows.openChunk();
+            long timeNanos = chunk.copyRow(stagedChunk, row);
             if (timeNanos >= startNanos) {
                 chunk.acceptRow(
                         timeNanos,
-                        Position.toSequence(partition, record.getOffset()),
-                        Math.max(record.getValueLength(), Long.BYTES * chunk.getColumns().length));
+                        sequences.toSequence(partition, record.getOffset()) + row,
+                        Math.max(record.getValueLength() / classifier.getRowCount(), Long.BYTES * columns.length));
             }
             maxTimes[partition] = Math.max(maxTimes[partition], timeNanos);
         }

@@ -8,10 +8,15 @@ import io.bullpen.data.Vector;
 import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.StreamTable;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +43,7 @@ final class ColumnSample {
             LogService log, Executor executor, StreamEntry stream, List<OffsetRange> ranges, Consumer<String> notices) {
         StreamTable table = stream.table();
         ColumnSample sample = new ColumnSample(table);
-        StreamEntry widened = stream.withTable(table.withColumns(
-                table.columns().stream().map(ColumnSample::widenScale).toList(), table.sources()));
+        StreamEntry widened = stream.withTable(table.withColumns(widenColumns(table), table.sources()));
         Vector[] row = TopicScanner.createColumns(widened);
         TopicScanner.Visitor visitor = (_, _, kind, _) -> {
             if (kind == RecordClassifier.Kind.ROW) {
@@ -48,6 +52,20 @@ final class ColumnSample {
         };
         return TopicScanner.scanRanges(log, executor, widened, ranges, row, visitor)
                 .thenRun(() -> sample.reportColumns(notices));
+    }
+
+    /** An expression is compiled for the declared types, so its columns keep them. */
+    private static List<Column> widenColumns(StreamTable table) {
+        Set<String> fixedNames = new HashSet<>();
+        for (int index = 0; index < table.columns().size(); index++) {
+            if (table.sources().get(index) instanceof ColumnSource.Computed(Expression expression)) {
+                fixedNames.add(table.columns().get(index).name());
+                Expressions.collectColumns(expression).forEach(column -> fixedNames.add(column.name()));
+            }
+        }
+        return table.columns().stream()
+                .map(column -> fixedNames.contains(column.name()) ? column : widenScale(column))
+                .toList();
     }
 
     private static Column widenScale(Column column) {

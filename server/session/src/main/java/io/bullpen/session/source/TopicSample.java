@@ -44,7 +44,7 @@ public final class TopicSample {
             LogService log, Executor executor, StreamEntry stream, Consumer<String> notices) {
         TopicSample sample = new TopicSample(stream.table());
         return log.listOffsets(stream.table().topic())
-                .thenApply(TopicSample::selectRanges)
+                .thenApply(offsets -> selectNewest(offsets, Math.ceilDiv(SAMPLE_RECORDS, offsets.size())))
                 .thenComposeAsync(
                         ranges -> TopicScanner.scanRanges(log, executor, stream, ranges, sample::addRecord)
                                 .thenRun(() -> sample.reportRejections(notices))
@@ -53,8 +53,8 @@ public final class TopicSample {
                 .thenApply(_ -> stream.withSchemaHistory(sample.history.withoutOffsets()));
     }
 
-    private static List<OffsetRange> selectRanges(List<OffsetRange> offsets) {
-        int recordCount = Math.ceilDiv(SAMPLE_RECORDS, offsets.size());
+    /** Returns the last {@code recordCount} offsets of each partition. */
+    static List<OffsetRange> selectNewest(List<OffsetRange> offsets, int recordCount) {
         return offsets.stream()
                 .map(range -> new OffsetRange(Math.max(range.start(), range.end() - recordCount), range.end()))
                 .toList();

@@ -9,8 +9,11 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Column;
 import io.bullpen.formats.RecordFormat;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
 import io.bullpen.session.lookup.CatalogLookup;
@@ -18,6 +21,7 @@ import io.bullpen.session.rows.TableVersion;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
 import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -58,7 +62,18 @@ public final class ObjectDescription {
     }
 
     private void addStream(StreamTable table, Namespace namespace) {
-        addColumns(table.columns());
+        for (int index = 0; index < table.columns().size(); index++) {
+            Column column = table.columns().get(index);
+            switch (table.sources().get(index)) {
+                case ColumnSource.Field field -> addColumn(column, formatPath(column, field.path()));
+                case ColumnSource.ArrayLength _ -> addColumn(column, "");
+                case ColumnSource.Metadata metadata ->
+                    addColumn(column, " METADATA FROM " + SqlScript.quoteString(metadata.key()));
+                case ColumnSource.Computed computed ->
+                    addColumn(column, " AS " + Expressions.formatExpression(computed.expression()));
+                case ColumnSource.RowNumber _ -> {}
+            }
+        }
         Map<String, String> options = new TreeMap<>(table.options());
         options.putAll(catalog.getStream(table.name()).timing().written());
         addOptions(options);
@@ -133,8 +148,23 @@ public final class ObjectDescription {
     }
 
     private void addColumns(List<Column> columns) {
-        columns.forEach(column ->
-                rows.add(new Row("column", column.name(), column.type() + (column.nullable() ? "" : " NOT NULL"))));
+        columns.forEach(column -> addColumn(column, ""));
+    }
+
+    private void addColumn(Column column, String source) {
+        rows.add(new Row("column", column.name(), column.type() + (column.nullable() ? "" : " NOT NULL") + source));
+    }
+
+    /** Returns nothing if the name of {@code column} implies {@code path}. */
+    private static String formatPath(Column column, List<PathStep> path) {
+        String text = path.stream()
+                .map(step -> switch (step) {
+                    case PathStep.Member member -> "." + member.name();
+                    case PathStep.Element element -> "[" + element.index() + "]";
+                    case PathStep.EachElement _ -> "[]";
+                })
+                .collect(Collectors.joining());
+        return text.equalsIgnoreCase("." + column.name()) ? "" : " PATH " + SqlScript.quoteString("$" + text);
     }
 
     private void addOptions(Map<String, String> options) {

@@ -68,8 +68,8 @@ public final class PartitionHistory {
         ByteReader page = new ByteReader(stored == null ? lastPage.toSlice() : readBytes(stored.getValue()));
         List<Observation> observations = new ArrayList<>();
         while (page.getRemaining() > 0) {
-            CommittedRecord record =
-                    new CommittedRecord(page.readVarint(), page.readVarint(), readField(page), readField(page), null);
+            CommittedRecord record = new CommittedRecord(
+                    page.readVarint(), page.readVarint(), readField(page), readField(page), Map.of());
             observations.add(new Observation(record, page.readVarint()));
         }
         observations.removeIf(observation -> observation.record().offset() < offset);

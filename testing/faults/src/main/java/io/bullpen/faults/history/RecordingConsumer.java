@@ -73,7 +73,8 @@ public final class RecordingConsumer implements AutoCloseable {
             PartitionHistory target = getHistory(partition);
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
                 target.appendRecord(
-                        new CommittedRecord(record.offset(), record.timestamp(), record.key(), record.value(), null),
+                        new CommittedRecord(
+                                record.offset(), record.timestamp(), record.key(), record.value(), Map.of()),
                         arrivalMillis);
             }
             lastValues.put(partition, records.records(partition).getLast().value());

@@ -156,7 +156,7 @@ class PromiseAuditTest extends ClusterFixture {
                 CommittedRecord record = observation.record();
                 history.appendRecord(
                         partition,
-                        new CommittedRecord(offset++, record.timestampMillis(), record.key(), record.value(), null),
+                        new CommittedRecord(offset++, record.timestampMillis(), record.key(), record.value(), Map.of()),
                         observation.arrivalMillis());
             }
         }
@@ -196,7 +196,7 @@ class PromiseAuditTest extends ClusterFixture {
         byte[] value =
                 new String(record.value(), UTF_8).replace(target, replacement).getBytes(UTF_8);
         return new Observation(
-                new CommittedRecord(record.offset(), record.timestampMillis(), record.key(), value, null),
+                new CommittedRecord(record.offset(), record.timestampMillis(), record.key(), value, Map.of()),
                 observation.arrivalMillis());
     }
 }

@@ -40,7 +40,7 @@ record PlannedWorkload(StreamTable stream, List<StandingQuery> queries, Map<Stri
     static PlannedWorkload planQueries(Workload workload, DataFormat format, IntToLongFunction startNanosById)
             throws IOException {
         List<Table> tables = workload.tableStatements().stream()
-                .map(text -> parseStatement(text, Statement.CreateTable.class).table())
+                .map(text -> QueryTranslator.translateTable(parseStatement(text, Statement.CreateTable.class)))
                 .toList();
         Map<String, ReferenceRows> referenceRows = new TreeMap<>();
         for (Table table : tables) {

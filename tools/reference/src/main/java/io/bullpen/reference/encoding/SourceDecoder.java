@@ -1,15 +1,23 @@
 package io.bullpen.reference.encoding;
 
+import io.bullpen.data.Column;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.expression.Evaluator;
+import io.bullpen.reference.expression.Interpreter;
 import io.bullpen.reference.store.CommittedRecord;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +25,20 @@ import org.jspecify.annotations.Nullable;
 public final class SourceDecoder {
     private final StreamTable table;
     private final SchemaHistory history;
+    private final SortedMap<Integer, Evaluator> computedColumns = new TreeMap<>();
     private final ReferenceFormat.Parser parser;
 
     public SourceDecoder(StreamTable table, SchemaHistory history) {
         this.history = history;
         this.table = table;
         parser = ReferenceFormat.of(table.format()).createParser(table, history);
+        Interpreter interpreter =
+                new Interpreter(table.columns().stream().map(Column::name).toList());
+        for (int index = 0; index < table.columns().size(); index++) {
+            if (table.sources().get(index) instanceof ColumnSource.Computed(Expression expression)) {
+                computedColumns.put(index, interpreter.bindExpression(expression));
+            }
+        }
     }
 
     /**
@@ -44,15 +60,45 @@ public final class SourceDecoder {
                 FieldValue value = switch (source) {
                     case ColumnSource.Field(List<PathStep> path) -> followPath(root, path, rows.size());
                     case ColumnSource.ArrayLength(List<PathStep> path) -> countElements(followPath(root, path, 0));
+                    case ColumnSource.RowNumber _ -> new FieldValue.Integral(BigDecimal.valueOf(rows.size() + 1L));
+                    case ColumnSource.Metadata(String key) -> findMetadata(key, partition, record);
+                    case ColumnSource.Computed _ -> null;
                 };
                 row[index] = ColumnValues.convertValue(value, table.columns().get(index), table.timestampUnitNanos());
                 if (source instanceof ColumnSource.ArrayLength && row[index] instanceof Long length) {
                     rowCount = Math.max(rowCount, length);
                 }
             }
+            computeColumns(row);
             rows.add(row);
         }
         return rows;
+    }
+
+    private void computeColumns(@Nullable Object[] row) throws IOException {
+        for (Map.Entry<Integer, Evaluator> column : computedColumns.entrySet()) {
+            row[column.getKey()] = column.getValue().evaluateRow(row);
+            if (row[column.getKey()] instanceof EvaluationError error) {
+                throw new IOException("a computed column has the error " + error);
+            }
+        }
+    }
+
+    private static @Nullable FieldValue findMetadata(String key, int partition, CommittedRecord record) {
+        return switch (key) {
+            case "partition" -> new FieldValue.Integral(BigDecimal.valueOf(partition));
+            case "offset" -> new FieldValue.Integral(BigDecimal.valueOf(record.offset()));
+            case "timestamp" ->
+                record.timestampMillis() < 0
+                        ? null
+                        : new FieldValue.Time(
+                                BigDecimal.valueOf(record.timestampMillis()).movePointRight(6));
+            default -> {
+                byte[] bytes =
+                        key.equals("key") ? record.key() : record.headers().get(key.replaceFirst("headers.", ""));
+                yield bytes == null ? null : FieldValue.ofUtf8(bytes);
+            }
+        };
     }
 
     private static @Nullable FieldValue countElements(@Nullable FieldValue array) throws IOException {

@@ -18,7 +18,7 @@ public record EventRow(
         long offset,
         List<@Nullable Object> key,
         @Nullable Object[] values) {
-    /** The order of source rows. */
+    /** The order of source rows. Those of one record can be equal, and stay in the order of their array, because every sort is stable. */
     public static final Comparator<EventRow> EVENT_ORDER = (left, right) -> {
         int order = Long.compare(left.timeNanos, right.timeNanos);
         if (order != 0) {

@@ -73,9 +73,15 @@ final class PartitionBuffer {
                 continue;
             }
             switch (classifier.classifyRecord(CommittedRecord.copyOf(records))) {
-                case RecordOutcome.Accepted(EventRow row) when row.timeNanos() < limitNanos -> chunk.add(row);
+                case RecordOutcome.Accepted accepted -> {
+                    for (EventRow row : accepted.rows()) {
+                        if (row.timeNanos() < limitNanos) {
+                            chunk.add(row);
+                        }
+                    }
+                }
                 case RecordOutcome.Excluded excluded -> excludedRecords.add(excluded);
-                case RecordOutcome.Accepted _, RecordOutcome.Heartbeat _ -> {}
+                case RecordOutcome.Heartbeat _ -> {}
             }
             if (chunk.size() == CHUNK_ROW_COUNT) {
                 flushChunk(chunk);

@@ -13,6 +13,8 @@ import io.bullpen.reference.store.CommittedRecord;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +75,7 @@ public final class PartitionClassifier {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }
         try {
-            return classifyRow(record, decoder.decodeRows(partition, record).getFirst());
+            return classifyRows(record, decoder.decodeRows(partition, record));
         } catch (IOException _) {
             return excludeRecord(record, Reason.INVALID_RECORD);
         }
@@ -91,7 +93,7 @@ public final class PartitionClassifier {
     }
 
     private RecordOutcome classifyHeartbeat(CommittedRecord record) {
-        byte[] header = record.heartbeat();
+        byte[] header = record.headers().get(CommittedRecord.HEARTBEAT_HEADER);
         Long timeNanos = header == null ? null : TimeValues.parseTimestamp(new String(header, StandardCharsets.UTF_8));
         if (timeNanos == null) {
             return excludeRecord(record, Reason.INVALID_RECORD);
@@ -103,22 +105,30 @@ public final class PartitionClassifier {
         return new RecordOutcome.Heartbeat();
     }
 
-    private RecordOutcome classifyRow(CommittedRecord record, @Nullable Object[] values) {
-        if (!(values[table.timeColumnIndex()] instanceof Long timeNanos)) {
-            return excludeRecord(record, Reason.INVALID_RECORD);
+    private RecordOutcome classifyRows(CommittedRecord record, List<@Nullable Object[]> decodedRows) {
+        List<EventRow> rows = new ArrayList<>(decodedRows.size());
+        for (@Nullable Object[] values : decodedRows) {
+            if (!(values[table.timeColumnIndex()] instanceof Long timeNanos)) {
+                return excludeRecord(record, Reason.INVALID_RECORD);
+            }
+            rows.add(EventRow.ofSource(timeNanos, partition, record.offset(), values));
         }
         SourcePartitioning partitioning = table.partitioning();
-        if (partitioning != null && !belongsToPartition(values[partitioning.columnIndex()], partitioning)) {
+        if (partitioning != null
+                && !decodedRows.stream()
+                        .allMatch(values -> belongsToPartition(values[partitioning.columnIndex()], partitioning))) {
             return excludeRecord(record, Reason.WRONG_PARTITION);
         }
-        if (!tryAcceptTime(record.offset(), record.timestampMillis(), timeNanos)) {
+        long newestNanos = Collections.max(rows, EventRow.EVENT_ORDER).timeNanos();
+        if (Collections.min(rows, EventRow.EVENT_ORDER).timeNanos() < watermarkNanos
+                || !tryAcceptTime(record.offset(), record.timestampMillis(), newestNanos)) {
             return excludeRecord(
                     record,
-                    isInFuture(timeNanos, record.offset(), record.timestampMillis())
+                    isInFuture(newestNanos, record.offset(), record.timestampMillis())
                             ? Reason.FUTURE_TIMESTAMP
                             : Reason.LATE);
         }
-        return new RecordOutcome.Accepted(EventRow.ofSource(timeNanos, partition, record.offset(), values));
+        return new RecordOutcome.Accepted(rows);
     }
 
     private boolean isInFuture(long timeNanos, long offset, long timestampMillis) {

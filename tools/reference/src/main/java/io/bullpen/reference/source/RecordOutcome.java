@@ -2,11 +2,12 @@ package io.bullpen.reference.source;
 
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.store.CommittedRecord;
+import java.util.List;
 
 /** What becomes of one source record. */
 public sealed interface RecordOutcome {
-    /** The record is a row of the stream. */
-    record Accepted(EventRow row) implements RecordOutcome {}
+    /** The record gives the stream one row, or one for each element of an array. */
+    record Accepted(List<EventRow> rows) implements RecordOutcome {}
 
     /** The record can only raise the watermark. */
     record Heartbeat() implements RecordOutcome {}

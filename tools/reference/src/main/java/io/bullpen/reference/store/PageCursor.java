@@ -4,6 +4,8 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over records that are already copied. */
@@ -52,9 +54,14 @@ final class PageCursor implements RecordCursor {
 
     @Override
     public @Nullable ByteSlice findHeader(String name) {
-        return name.equals(CommittedRecord.HEARTBEAT_HEADER)
-                ? wrapBytes(records.get(index).heartbeat())
-                : null;
+        return wrapBytes(records.get(index).headers().get(name));
+    }
+
+    @Override
+    public SortedMap<String, ByteSlice> listHeaders() {
+        SortedMap<String, ByteSlice> headers = new TreeMap<>();
+        records.get(index).headers().forEach((name, value) -> headers.put(name, ByteSlice.of(value)));
+        return headers;
     }
 
     private static @Nullable ByteSlice wrapBytes(byte @Nullable [] bytes) {

@@ -43,7 +43,7 @@ class AvroScannerTest {
                 acceptedCount++;
                 @Nullable
                 Object[] decoded = new SourceDecoder(TABLE, SchemaHistory.EMPTY)
-                        .decodeRows(0, new CommittedRecord(0, 0, null, Arrays.copyOf(bytes, length), null))
+                        .decodeRows(0, new CommittedRecord(0, 0, null, Arrays.copyOf(bytes, length), Map.of()))
                         .getFirst();
                 assertThat(scanner.getTimeNanos()).isEqualTo(decoded[TABLE.timeColumnIndex()]);
                 for (int index = 0; index < decoded.length; index++) {

@@ -12,6 +12,7 @@ import io.bullpen.reference.StoredInput;
 import io.bullpen.reference.store.CommittedRecord;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,7 +120,11 @@ class PartitionClassifierTest {
 
     private String classifyRecord(String value, String header) {
         RecordOutcome outcome = classifier.classifyRecord(new CommittedRecord(
-                nextOffset++, KAFKA_MILLIS, null, StoredInput.encodeText(value), StoredInput.encodeText(header)));
+                nextOffset++,
+                KAFKA_MILLIS,
+                null,
+                StoredInput.encodeText(value),
+                header == null ? Map.of() : Map.of(CommittedRecord.HEARTBEAT_HEADER, StoredInput.encodeText(header))));
         return outcome instanceof RecordOutcome.Excluded excluded
                 ? excluded.reason().name()
                 : outcome.getClass().getSimpleName();

@@ -1,0 +1,114 @@
+package io.bullpen.formats;
+
+import io.bullpen.data.RecordValues;
+import io.bullpen.data.Vector;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes consecutive Kafka records into all columns of a table: the fields of their values, their metadata, and the
+ * columns that are computed from those. It never throws on bad input, and belongs to one thread.
+ */
+public final class RecordDecoder {
+    public static final int MAX_VALUE_BYTES = 1 << 20;
+
+    private final RecordValues values = new RecordValues();
+    private final RowDecoder rows;
+    private final MetadataReader[] metadata;
+    private final List<ComputedColumn> computedColumns = new ArrayList<>();
+    private final int rowNumberIndex;
+    private final IntArrayList validRows = new IntArrayList();
+    private final IntArrayList recordIndexes = new IntArrayList();
+    private @Nullable RecordCursor cursor;
+    private int cursorPartition;
+    private int parsedCount;
+
+    public RecordDecoder(StreamTable table, SchemaHistory history) {
+        List<FieldReader> readers = RowDecoder.createReaders(table.columns(), table.timestampUnitNanos());
+        List<MetadataReader> metadataReaders = new ArrayList<>();
+        for (int index = 0; index < readers.size(); index++) {
+            if (table.sources().get(index) instanceof ColumnSource.Metadata source) {
+                metadataReaders.add(new MetadataReader(source, readers.get(index)));
+            } else if (table.sources().get(index) instanceof ColumnSource.Computed(Expression expression)) {
+                computedColumns.add(new ComputedColumn(table.columns(), index, expression));
+            }
+        }
+        metadata = metadataReaders.toArray(MetadataReader[]::new);
+        rowNumberIndex = table.sources().indexOf(new ColumnSource.RowNumber());
+        rows = RowDecoder.create(
+                table, history, readers, parser -> metadata.length == 0 ? parser : addMetadata(parser));
+    }
+
+    /**
+     * Decodes the cursor's current record and some of its successors, at most {@code maxCount} in all, as
+     * {@link RowDecoder#decodeRows} does. Returns their number, and leaves the cursor where it was.
+     */
+    public int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+        record.peekValues(values, maxCount);
+        values.clearUnreadableValues(MAX_VALUE_BYTES);
+        cursor = record;
+        cursorPartition = partition;
+        parsedCount = 0;
+        rows.decodeRows(values, columns, firstRow);
+        record.rewind(Math.max(0, parsedCount - 1));
+        cursor = null;
+        if (rowNumberIndex >= 0 || !computedColumns.isEmpty()) {
+            completeRows(columns, firstRow);
+        }
+        return values.getCount();
+    }
+
+    /** Returns why the record at {@code index} of the last call is invalid, or null if it is valid. */
+    public @Nullable String getProblem(int index) {
+        return rows.getProblem(index);
+    }
+
+    /** Returns the number of rows that the record at {@code index} of the last call occupies. */
+    public int getRowCount(int index) {
+        return rows.getRowCount(index);
+    }
+
+    private RecordParser addMetadata(RecordParser valueParser) {
+        return (source, start, end, row) -> {
+            RecordCursor record = Objects.requireNonNull(cursor);
+            if (parsedCount++ > 0) {
+                record.advance();
+            }
+            valueParser.parseRecord(source, start, end, row);
+            for (MetadataReader reader : metadata) {
+                reader.readRecord(cursorPartition, record, row);
+            }
+        };
+    }
+
+    private void completeRows(Vector[] columns, int firstRow) {
+        validRows.clear();
+        recordIndexes.clear();
+        for (int index = 0, row = firstRow; index < values.getCount(); row += getRowCount(index++)) {
+            for (int element = 0; getProblem(index) == null && element < getRowCount(index); element++) {
+                validRows.add(row + element);
+                recordIndexes.add(index);
+                if (rowNumberIndex >= 0) {
+                    columns[rowNumberIndex].getWords()[row + element] = element + 1L;
+                }
+            }
+        }
+        for (ComputedColumn column : computedColumns) {
+            column.computeRows(columns, validRows.elements(), validRows.size());
+            for (int i = 0; i < validRows.size(); i++) {
+                String problem = column.takeProblem(validRows.getInt(i));
+                if (problem != null) {
+                    rows.setProblem(recordIndexes.getInt(i), problem);
+                }
+            }
+        }
+    }
+}
