@@ -15,3 +15,7 @@ A sample below 10,000 rows is enlarged instead of failed, because the output is 
 `OutOfMemoryError`. The cause was not the hot key. To count keys in the first 50,000 rows, the sampler ran an ordered scan,
 which boxes every row within the allowed lateness, 400,000 at that rate, and reads ahead. It now reads 16 unordered runs of each partition.
 That also finds a key that is frequent only later in the feed.
+
+The run that passed had only the unfiltered moving average: 3,263,284 rows in 89 s of user CPU time, on a loaded machine. Six
+queries still exhausted 400 MB after the change, now in the comparison itself. The likely cause is that a feed this short admits the
+most frequent sectors, and so a large share of its rows. A run with 1,200 MB was stopped after three minutes at a load average of 60.
