@@ -25,16 +25,14 @@ final class ComputedColumn {
         this.columnIndex = columnIndex;
         List<String> names = tableColumns.stream().map(Column::name).toList();
         subject = "column \"" + names.get(columnIndex) + "\": ";
-        scope = new ExpressionScope(
-                column -> {
-                    int index = names.indexOf(((ColumnReference) column).name());
-                    Vector gathered = new Vector(column.type());
-                    return () -> {
-                        gathered.gather(columns[index], rows, getRowCount());
-                        return gathered;
-                    };
-                },
-                List.of());
+        scope = new ExpressionScope(column -> {
+            int index = names.indexOf(((ColumnReference) column).name());
+            Vector gathered = new Vector(column.type());
+            return () -> {
+                gathered.gather(columns[index], rows, getRowCount());
+                return gathered;
+            };
+        });
         result = scope.bind(expression);
         scope.addConsumer(this::storeResults);
     }
