@@ -67,6 +67,11 @@ final class DefinitionParser {
     }
 
     private Statement readAlterTable(String table) {
+        if (cursor.tryConsume("add")) {
+            cursor.tryConsume("column");
+            boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
+            return new Statement.AddColumn(table, new ColumnParser(cursor).readAddedColumn(), ifNotExists);
+        }
         if (cursor.tryConsume("resume")) {
             cursor.expectTokens("after", "gap");
             return new Statement.ResumeAfterGap(table);
@@ -78,7 +83,7 @@ final class DefinitionParser {
 
     private Statement readAdvanceWatermark(String table) {
         if (!cursor.tryConsume("advance")) {
-            throw cursor.createSyntaxError("RESUME AFTER GAP, ADVANCE WATERMARK or SET");
+            throw cursor.createSyntaxError("ADD COLUMN, RESUME AFTER GAP, ADVANCE WATERMARK or SET");
         }
         cursor.expectTokens("watermark", "to");
         cursor.tryConsume("timestamp");

@@ -22,6 +22,9 @@ public sealed interface Statement {
     record CreateTable(
             Table table, boolean ifNotExists, @Nullable StreamDefinition pending) implements Statement {}
 
+    /** Appends the columns of one definition to a stream. */
+    record AddColumn(String table, List<ColumnDefinition> columns, boolean ifNotExists) implements Statement {}
+
     /** Creates a standing query. */
     record CreateQuery(String name, QueryOptions options, SqlText query, boolean orReplace, boolean ifNotExists)
             implements Statement {}

@@ -28,6 +28,10 @@ public final class SampleWindow {
         openInterval = new SampleInterval(table.columns().size());
     }
 
+    public StreamTable getTable() {
+        return table;
+    }
+
     public void addReport(SampleReport report) {
         double weight = (double) report.rowCount() / report.sampledCount();
         RowSampler.decodeRows(table, report).forEach(row -> openInterval.addRow(row, weight, random));

@@ -9,8 +9,10 @@ import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +27,23 @@ public final class RecordDecoder {
     private final MetadataReader[] metadata;
     private final List<ComputedColumn> computedColumns = new ArrayList<>();
     private final int rowNumberIndex;
+    private final int columnCount;
     private final IntArrayList validRows = new IntArrayList();
     private final IntArrayList recordIndexes = new IntArrayList();
+    private final SchemaHistory.@Nullable ColumnAddition addition;
+    private final Supplier<RecordDecoder> predecessorFactory;
+
+    /** Decodes the columns that the table had before {@link #addition}. */
+    private @Nullable RecordDecoder predecessor;
+
+    /** The decoder whose rows the last call returned. */
+    private RowDecoder lastRows;
+
     private @Nullable RecordCursor cursor;
     private int cursorPartition;
     private int parsedCount;
+    /** Keeps frequent problems from making each record be decoded in many batches. */
+    private int batchLimit = RecordValues.CAPACITY;
 
     public RecordDecoder(StreamTable table, SchemaHistory history) {
         List<FieldReader> readers = RowDecoder.createReaders(table.columns(), table.timestampUnitNanos());
@@ -45,6 +59,14 @@ public final class RecordDecoder {
         rowNumberIndex = table.sources().indexOf(new ColumnSource.RowNumber());
         rows = RowDecoder.create(
                 table, history, readers, parser -> metadata.length == 0 ? parser : addMetadata(parser));
+        lastRows = rows;
+        addition = history.additions().reversed().stream()
+                .filter(each -> each.firstIndex() < readers.size())
+                .findFirst()
+                .orElse(null);
+        columnCount = readers.size();
+        predecessorFactory = () -> new RecordDecoder(
+                table.retainColumns(Objects.requireNonNull(addition).firstIndex()), history);
     }
 
     /**
@@ -52,6 +74,36 @@ public final class RecordDecoder {
      * {@link RowDecoder#decodeRows} does. Returns their number, and leaves the cursor where it was.
      */
     public int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+        lastRows = rows;
+        if (addition == null || !addition.followsRecord(partition, record.getOffset())) {
+            return decodeAllColumns(partition, record, maxCount, columns, firstRow);
+        }
+        int count = decodeAllColumns(partition, record, Math.min(maxCount, batchLimit), columns, firstRow);
+        // An added column rejects no earlier record. So the batch ends before a problem, and that record is decoded
+        // again alone.
+        int validCount = 0;
+        while (validCount < count && getProblem(validCount) == null) {
+            validCount++;
+        }
+        batchLimit = Math.clamp(2L * validCount, 1, RecordValues.CAPACITY);
+        return validCount > 0 ? validCount : decodeEarlierColumns(partition, record, columns, firstRow);
+    }
+
+    private int decodeEarlierColumns(int partition, RecordCursor record, Vector[] columns, int firstRow) {
+        if (predecessor == null) {
+            predecessor = predecessorFactory.get();
+        }
+        predecessor.decodeRecords(partition, record, 1, columns, firstRow);
+        lastRows = predecessor.lastRows;
+        int endRow = firstRow + getRowCount(0);
+        for (int index = predecessor.columnCount; index < columnCount; index++) {
+            columns[index].ensureCapacity(endRow);
+            Arrays.fill(columns[index].useMarks(), firstRow, endRow, Vector.NULL);
+        }
+        return 1;
+    }
+
+    private int decodeAllColumns(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
         record.peekValues(values, maxCount);
         values.clearUnreadableValues(MAX_VALUE_BYTES);
         cursor = record;
@@ -68,12 +120,12 @@ public final class RecordDecoder {
 
     /** Returns why the record at {@code index} of the last call is invalid, or null if it is valid. */
     public @Nullable String getProblem(int index) {
-        return rows.getProblem(index);
+        return lastRows.getProblem(index);
     }
 
     /** Returns the number of rows that the record at {@code index} of the last call occupies. */
     public int getRowCount(int index) {
-        return rows.getRowCount(index);
+        return lastRows.getRowCount(index);
     }
 
     private RecordParser addMetadata(RecordParser valueParser) {

@@ -3,6 +3,7 @@ package io.bullpen.catalog;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -96,6 +97,13 @@ public record Catalog(
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
                 case CatalogChange.AddSchemaHistory(String table, SchemaHistory added) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withSchemaHistory(added));
+                case CatalogChange.AddColumns(StreamTable table, SchemaHistory.ColumnAddition addition) -> {
+                    newStreams.computeIfPresent(
+                            table.name(),
+                            (_, entry) -> entry.withTable(table).withSchemaHistory(SchemaHistory.ofAddition(addition)));
+                    newQueries.replaceAll((_, entry) -> entry.withQuery(
+                            entry.query().withPlan(entry.query().plan().replaceStream(table))));
+                }
                 case CatalogChange.SetTiming(String table, StreamTiming timing) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
                 case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->

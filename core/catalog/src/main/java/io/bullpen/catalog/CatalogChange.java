@@ -2,6 +2,7 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
 import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 
 /** One part of a catalog transaction. An entry, as a change, adds itself or replaces the entry with its identity. */
@@ -20,6 +21,7 @@ public sealed interface CatalogChange
                 CatalogChange.AddArrivalBounds,
                 CatalogChange.SetTiming,
                 CatalogChange.AddMark,
+                CatalogChange.AddColumns,
                 CatalogChange.AddSchemaHistory,
                 CatalogChange.ChangeDataflow,
                 CatalogChange.CompleteMerge,
@@ -55,6 +57,12 @@ public sealed interface CatalogChange
     @Stored("AddSchemaHistory")
     record AddSchemaHistory(
             @Stored("table") String table, @Stored("added") SchemaHistory added) implements CatalogChange {}
+
+    /** Replaces a stream's table, also in the plans of its queries, with one that has further columns at its end. */
+    @Stored("AddColumns")
+    record AddColumns(
+            @Stored("table") StreamTable table,
+            @Stored("addition") SchemaHistory.ColumnAddition addition) implements CatalogChange {}
 
     /** Changes a part of the dataflow {@code id}. */
     @Stored("ChangeDataflow")

@@ -158,6 +158,22 @@ public record QueryEntry(
                 transfer);
     }
 
+    QueryEntry withQuery(StandingQuery newQuery) {
+        return new QueryEntry(
+                newQuery,
+                dataflowId,
+                endNanos,
+                topic,
+                sql,
+                owner,
+                options,
+                limits,
+                outputStartNanos,
+                startPoints,
+                suspension,
+                transfer);
+    }
+
     public QueryEntry withDataflow(int newDataflowId, List<SourcePoint> newStartPoints) {
         return new QueryEntry(
                 query,

@@ -149,6 +149,7 @@ final class ClientSession implements SqlSession {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
             case Statement.Drop drop -> prepareDrop(drop);
+            case Statement.AddColumn add -> Execution.withoutRows(() -> writes.addColumn(add));
             case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
             case Statement.ResumeAfterGap resume -> Execution.withoutRows(() -> writes.resumeAfterGap(resume));

@@ -99,6 +99,12 @@ final class WriteCommands {
         return new Result.Completion("DROP USER");
     }
 
+    Result addColumn(Statement.AddColumn statement) throws InterruptedException {
+        checkTablePrivilege();
+        awaitChange(notices -> editor.addColumn(statement, notices));
+        return new Result.Completion("ALTER TABLE");
+    }
+
     Result setTableOptions(Statement.SetTableOptions statement) throws InterruptedException {
         checkTablePrivilege();
         awaitChange(_ -> editor.setTableOptions(statement));

@@ -105,4 +105,27 @@ class FormatStatementsTest extends SessionFixture {
     void refusesSchemaOptionsThatCannotWork(String options, String expected) {
         assertFails(CREATE_TRADES.replace("'json'", options), SqlState.INVALID_PARAMETER_VALUE, expected);
     }
+
+    @Test
+    void addsOnlyColumnsThatKeepExistingRows() throws Exception {
+        appendTrade(0, 0);
+        execute(CREATE_TRADES);
+        assertFails(
+                "ALTER TABLE trades ADD COLUMN a INT NOT NULL", SqlState.FEATURE_NOT_SUPPORTED, "cannot be NOT NULL");
+        assertFails(
+                "ALTER TABLE trades ADD COLUMN a ARRAY<INT>", SqlState.FEATURE_NOT_SUPPORTED, "ARRAY cannot be added");
+        assertFails("ALTER TABLE trades ADD COLUMN symbol INT", SqlState.DUPLICATE_COLUMN, "symbol");
+        assertFails(
+                "ALTER TABLE trades ADD COLUMN a INT PATH '$.symbol'",
+                SqlState.INVALID_TABLE_DEFINITION,
+                "rejects 1 of 1");
+        execute(
+                "ALTER TABLE trades ADD COLUMN IF NOT EXISTS symbol VARCHAR; ALTER TABLE trades ADD name AS LOWER(symbol)");
+        assertThat(queryRows("SELECT name FROM trades LIMIT 1")).containsExactly("a");
+
+        topics.ensureTopic("quotes", 1);
+        execute(CREATE_TRADES.replace("trades", "quotes").replace("json", "avro"));
+        assertFails("ALTER TABLE quotes ADD COLUMN a INT", SqlState.FEATURE_NOT_SUPPORTED, "by position");
+        execute("ALTER TABLE quotes ADD COLUMN k VARCHAR METADATA FROM 'key'");
+    }
 }

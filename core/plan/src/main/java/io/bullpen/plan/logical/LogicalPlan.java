@@ -57,4 +57,17 @@ public record LogicalPlan(
         node.getInputs().forEach(input -> collectNodes(input, nodes));
         nodes.add(node);
     }
+
+    /** Returns this plan with {@code table} in each scan of a stream with its name. */
+    public LogicalPlan replaceStream(StreamTable table) {
+        return new LogicalPlan((LogicalNode.Project) replaceStream(root, table), columns);
+    }
+
+    private static LogicalNode replaceStream(LogicalNode node, StreamTable table) {
+        return node instanceof LogicalNode.Scan scan && scan.table().name().equals(table.name())
+                ? new LogicalNode.Scan(table)
+                : node.withInputs(node.getInputs().stream()
+                        .map(input -> replaceStream(input, table))
+                        .toList());
+    }
 }

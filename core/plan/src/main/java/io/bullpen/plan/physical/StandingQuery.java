@@ -113,6 +113,21 @@ public record StandingQuery(
                 newSchemaId);
     }
 
+    public StandingQuery withPlan(LogicalPlan newPlan) {
+        return new StandingQuery(
+                id,
+                name,
+                newPlan,
+                startNanos,
+                strategy,
+                placement,
+                format,
+                partitionCount,
+                cohort,
+                namingCohort,
+                schemaId);
+    }
+
     public StandingQuery withPlacement(Placement newPlacement) {
         return new StandingQuery(
                 id,

@@ -5,6 +5,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.statistics.SampleReport;
 import io.bullpen.statistics.SampleWindow;
 import java.util.List;
@@ -39,12 +40,15 @@ final class SampleCollector {
     void onSample(NodeMessage.ReaderSample sample) {
         Catalog current = catalog.get();
         DataflowEntry dataflow = current.dataflows().get(sample.dataflowId());
-        if (dataflow != null) {
+        // An earlier generation may have had fewer columns.
+        if (dataflow != null && current.isActive(dataflow.id(), sample.generation())) {
+            StreamTable table = current.getStream(dataflow.table()).table();
             windowsByDataflow
-                    .computeIfAbsent(
+                    .compute(
                             dataflow.id(),
-                            _ -> new SampleWindow(
-                                    current.getStream(dataflow.table()).table()))
+                            (_, window) -> window != null && window.getTable().equals(table)
+                                    ? window
+                                    : new SampleWindow(table))
                     .addReport(sample.report());
         }
     }

@@ -305,7 +305,8 @@ public final class Worker implements AutoCloseable {
         public void reportSample(TaskId task, SampleReport report) {
             LeaderEntry leader = catalogLog.getCatalog().leader();
             if (leader != null) {
-                environment.sendMessage(leader.address(), new NodeMessage.ReaderSample(task.dataflowId(), report));
+                environment.sendMessage(
+                        leader.address(), new NodeMessage.ReaderSample(task.dataflowId(), task.generation(), report));
             }
         }
 

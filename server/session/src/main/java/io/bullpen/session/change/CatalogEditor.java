@@ -111,6 +111,10 @@ public final class CatalogEditor {
         return enqueueStatement(_ -> {}, context -> OutputTopics.purgeTopics(context, statement));
     }
 
+    public CompletableFuture<Catalog> addColumn(Statement.AddColumn statement, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> ColumnChanges.addColumn(context, statement));
+    }
+
     public CompletableFuture<Catalog> setTableOptions(Statement.SetTableOptions statement) {
         return enqueueStatement(_ -> {}, context -> new TableChanges(context).setOptions(statement));
     }

@@ -133,6 +133,7 @@ public final class SimulatedCluster {
             case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
             case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);
             case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});
+            case Statement.AddColumn add -> editor.addColumn(add, _ -> {});
             case Statement.SetTableOptions set -> editor.setTableOptions(set);
             case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
             case Statement.ResumeAfterGap resume -> editor.resumeAfterGap(resume, _ -> {});

@@ -6,8 +6,11 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.simulation.SimulatedRegistry;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaEvolutionTest extends ClusterFixture {
     private static final String SCHEMA = """
@@ -69,6 +72,41 @@ class SchemaEvolutionTest extends ClusterFixture {
         assertThat(countRecords("bullpen.results.replayed"))
                 .isEqualTo(countRecords("bullpen.results.totals"))
                 .isGreaterThan(230);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 1500})
+    void addsFieldWhileQueryRunsAndWorkerFails(int failureDelayMillis) {
+        int secondId = registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD));
+        runFeed(2000, secondId, 5L);
+        appendRecord(0, secondId, Long.MAX_VALUE);
+        runFeed(500, secondId, 5L);
+        CompletableFuture<?> addition = cluster.executeStatement("ALTER TABLE events ADD COLUMN quantity INT");
+        runFeed(failureDelayMillis, secondId, 6L);
+        cluster.getProcess("second").kill();
+        runFeed(5000, secondId, 7L);
+        simulator.awaitResult(addition);
+        appendRecord(1, secondId, Long.MAX_VALUE);
+        appendRecord(1, secondId, 0L);
+        execute("ALTER TABLE events ADD share AS 100 / quantity");
+        execute("CREATE QUERY quantities WITH ('start' = 'earliest') AS SELECT * FROM events");
+        execute(
+                "CREATE QUERY shares AS SELECT name, SUM(share) OVER (PARTITION BY name ORDER BY event_time) FROM events");
+        int nextId = getCatalog().nextId();
+        execute("CREATE OR REPLACE QUERY totals AS " + TOTALS);
+        runFeed(6000, secondId, 8L);
+
+        assertOutputEqualsReference();
+        assertThat(getCatalog().nextId())
+                .as("an unchanged query keeps its version")
+                .isEqualTo(nextId);
+        assertThat(countRecords("bullpen.rejected.events"))
+                .as("only the overflow after the addition")
+                .isEqualTo(1);
+        assertThat(countRecords("bullpen.results.quantities"))
+                .isEqualTo(countRecords("bullpen.results.totals"))
+                .isGreaterThan(300);
+        assertThat(countRecords("bullpen.results.shares")).isPositive();
     }
 
     private void runFeed(int durationMillis, int schemaId, Long quantity) {

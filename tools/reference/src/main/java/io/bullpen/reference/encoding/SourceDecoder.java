@@ -47,6 +47,25 @@ public final class SourceDecoder {
      * @throws IOException if the value is malformed, or violates a column's type or {@code NOT NULL}
      */
     public List<@Nullable Object[]> decodeRows(int partition, CommittedRecord record) throws IOException {
+        try {
+            return decodeColumns(partition, record, table.columns().size());
+        } catch (IOException failure) {
+            for (SchemaHistory.ColumnAddition addition : history.additions().reversed()) {
+                try {
+                    if (addition.followsRecord(partition, record.offset())) {
+                        return decodeColumns(partition, record, addition.firstIndex());
+                    }
+                } catch (IOException earlierFailure) {
+                    failure.addSuppressed(earlierFailure);
+                }
+            }
+            throw failure;
+        }
+    }
+
+    /** The columns after the first {@code columnCount} are NULL. */
+    private List<@Nullable Object[]> decodeColumns(int partition, CommittedRecord record, int columnCount)
+            throws IOException {
         byte[] bytes = Objects.requireNonNull(record.value());
         if (history.isMissing(ConfluentRows.readSchemaId(bytes), partition, record.offset())) {
             throw new IOException("the registry did not have the record's schema");
@@ -55,7 +74,7 @@ public final class SourceDecoder {
         List<@Nullable Object[]> rows = new ArrayList<>(1);
         for (long rowCount = 1; rows.size() < rowCount; ) {
             @Nullable Object[] row = new Object[table.columns().size()];
-            for (int index = 0; index < row.length; index++) {
+            for (int index = 0; index < columnCount; index++) {
                 ColumnSource source = table.sources().get(index);
                 FieldValue value = switch (source) {
                     case ColumnSource.Field(List<PathStep> path) -> followPath(root, path, rows.size());
@@ -69,14 +88,15 @@ public final class SourceDecoder {
                     rowCount = Math.max(rowCount, length);
                 }
             }
-            computeColumns(row);
+            computeColumns(row, columnCount);
             rows.add(row);
         }
         return rows;
     }
 
-    private void computeColumns(@Nullable Object[] row) throws IOException {
-        for (Map.Entry<Integer, Evaluator> column : computedColumns.entrySet()) {
+    private void computeColumns(@Nullable Object[] row, int columnCount) throws IOException {
+        for (Map.Entry<Integer, Evaluator> column :
+                computedColumns.headMap(columnCount).entrySet()) {
             row[column.getKey()] = column.getValue().evaluateRow(row);
             if (row[column.getKey()] instanceof EvaluationError error) {
                 throw new IOException("a computed column has the error " + error);
