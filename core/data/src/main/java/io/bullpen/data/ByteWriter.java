@@ -5,15 +5,31 @@ import java.util.Arrays;
 /** A growable byte array. Fixed-width numbers are little-endian, and varints are zigzag-encoded as in Avro and Kafka. */
 public final class ByteWriter {
     public static final int MAX_VARINT_BYTES = 10;
+    public static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
+    private final int maxCapacity;
     private byte[] array;
     private int length;
+
+    /** Reports that the contents of a writer would exceed its {@code maxCapacity}. */
+    public static final class CapacityException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        CapacityException(long byteCount, int maxCapacity) {
+            super("cannot write %d bytes to a buffer whose maxCapacity is %d".formatted(byteCount, maxCapacity));
+        }
+    }
 
     public ByteWriter() {
         this(64);
     }
 
     public ByteWriter(int capacity) {
+        this(capacity, MAX_CAPACITY);
+    }
+
+    public ByteWriter(int capacity, int maxCapacity) {
+        this.maxCapacity = maxCapacity;
         array = new byte[capacity];
     }
 
@@ -61,7 +77,7 @@ public final class ByteWriter {
     /** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
     public byte[] reserve(int byteCount) {
         if (byteCount > array.length - length) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), array.length * 2));
+            growArray((long) length + byteCount);
         }
         return array;
     }
@@ -115,5 +131,12 @@ public final class ByteWriter {
     /** Returns a view of the bytes written so far. */
     public ByteSlice toSlice() {
         return new ByteSlice(array, 0, length);
+    }
+
+    private void growArray(long minCapacity) {
+        if (minCapacity > maxCapacity) {
+            throw new CapacityException(minCapacity, maxCapacity);
+        }
+        array = Arrays.copyOf(array, Math.clamp(2L * array.length, (int) minCapacity, maxCapacity));
     }
 }

@@ -14,4 +14,9 @@ public interface Operator extends BatchConsumer, StepListener {
     default long getRetainedBytes() {
         return 0;
     }
+
+    /** Is {@link #getRetainedBytes} without a shared key table. It is called after every batch, so it must be quick. */
+    default long getOwnedBytes() {
+        return getRetainedBytes();
+    }
 }

@@ -17,13 +17,36 @@ public interface StatefulOperator extends Operator {
     void writeDelta(ByteWriter target);
 
     /**
-     * Adds the keys that {@code filter} selects from one task's snapshot and its later deltas, oldest first. It is
-     * called before the first batch, once per task that wrote state; their keys are disjoint.
+     * Adds the keys that {@code filter} selects from one task's snapshot and its later deltas, oldest first. The operator
+     * has no state for those keys. A call may come between any two batches, and takes time in proportion to its bytes.
+     * The next checkpoint then writes a snapshot.
      */
     void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter);
 
+    /**
+     * Returns the keys that have state, between any two batches unless {@link #holdsRows}. The operator is discarded
+     * afterwards, and another instance restores each key before that key's next row.
+     */
+    KeyList listKeys();
+
+    /** Returns true while input rows wait for {@link #finishStep}. */
+    default boolean holdsRows() {
+        return false;
+    }
+
     @Override
     long getRetainedBytes();
+
+    /** The keys of an operator, at the indexes from 0 to {@link #size}. */
+    interface KeyList {
+        int size();
+
+        /** Returns the values of the keys at {@code indexes}, in one vector per key of the operator. */
+        Vector[] gatherKeys(int[] indexes);
+
+        /** Writes a snapshot of the keys at {@code indexes}, in time proportional to their state. */
+        void writeSnapshot(ByteWriter target, int[] indexes);
+    }
 
     /** Selects the keys that belong to this task. */
     @FunctionalInterface

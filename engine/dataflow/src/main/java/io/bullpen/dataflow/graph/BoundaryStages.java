@@ -66,7 +66,7 @@ final class BoundaryStages {
     }
 
     /** Supplies the boundaries of {@code operator}, which has been added to the third stage. */
-    void addBoundaries(PhysicalNode node, OverOperator operator, RowCounter computedRows) {
+    void addBoundaries(PhysicalNode node, StatefulNode operator, RowCounter computedRows) {
         PhysicalOperator.Over plan = (PhysicalOperator.Over) node.operator();
         NodeOutput input = selectSlicedInput(node);
         var placement = new SliceBoundaries.Placement(
@@ -76,12 +76,21 @@ final class BoundaryStages {
                 operatorCount++);
         int first = input.getStageIndex();
         SliceBoundaries boundaries = new SliceBoundaries(
-                plan, operator, input.getScope(), placement, stages.getLink(first), stages.getLink(first + 1));
+                plan,
+                () -> (OverOperator) operator.getInstance(),
+                input.getScope(),
+                placement,
+                stages.getLink(first),
+                stages.getLink(first + 1));
         input.getScope().addConsumer(boundaries::addToTails);
         input.getScope().addConsumer(computedRows);
         stages.getStage(first).addFinishAction(boundaries::sendTails);
         stages.getStage(first + 1).addCutAction(boundaries::sendFinalStates);
-        stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
+        stages.getStage(first + STAGE_COUNT).addFinishAction(() -> {
+            boundaries.restoreOwnership();
+            operator.finishSlices();
+        });
+        operator.setSlicedKeys(placement.slicedKeys());
     }
 
     private NodeOutput selectSlicedInput(PhysicalNode node) {

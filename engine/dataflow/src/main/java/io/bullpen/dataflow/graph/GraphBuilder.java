@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -14,11 +15,9 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.stateless.RowNumberOperator;
-import io.bullpen.runtime.window.PaneAggregateOperator;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +35,8 @@ final class GraphBuilder {
     private final Map<String, ReferenceRows> referenceRows;
     private final int taskIndex;
     private final int taskCount;
+    private final GraphMemory memory;
+    private final List<Operator> unmanagedOperators = new ArrayList<>();
     private final SourceScan scan;
     private final StageList stages;
     private final RowCounter computedRows = new RowCounter();
@@ -68,7 +69,9 @@ final class GraphBuilder {
             Map<String, ReferenceRows> referenceRows,
             int taskIndex,
             int taskCount,
+            PageStore pages,
             @Nullable GraphParts previous) {
+        memory = new GraphMemory(pages);
         this.plan = plan;
         this.referenceRows = referenceRows;
         this.taskIndex = taskIndex;
@@ -84,6 +87,12 @@ final class GraphBuilder {
         outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());
         profiler.addNode(plan.nodes().getFirst(), scan.getOutput(), () -> 0);
         plan.nodes().stream().skip(1).forEach(this::addGuardedNode);
+        if (previous != null) {
+            previous.memory().releaseAll();
+            previous.statefulNodes().values().stream()
+                    .filter(node -> !statefulNodes.containsKey(node.getId()))
+                    .forEach(StatefulNode::discardState);
+        }
         statefulNodes.values().forEach(StatefulNode::migrateState);
         previous = null;
         return new GraphParts(
@@ -94,6 +103,8 @@ final class GraphBuilder {
                 openOutputs,
                 computedRows,
                 profiler,
+                memory,
+                unmanagedOperators,
                 statefulNodes,
                 lookupTables,
                 keyTables,
@@ -183,6 +194,9 @@ final class GraphBuilder {
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         profiler.addNode(node, output, operator::getRetainedBytes);
+        if (!(operator instanceof ManagedOperator)) {
+            unmanagedOperators.add(operator);
+        }
         outputSharing.addOperator(node, input, operator, output);
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path.appendOperator(operator));
@@ -212,7 +226,7 @@ final class GraphBuilder {
         if (boundaryStages == null) {
             return;
         }
-        if (operator instanceof OverOperator over) {
+        if (operator instanceof StatefulNode over && node.operator() instanceof PhysicalOperator.Over) {
             boundaryStages.addBoundaries(node, over, computedRows);
         } else if (overInputIds.contains(node.id())) {
             // No query is downstream of the copy's ID, so only the original reports errors.
@@ -231,7 +245,13 @@ final class GraphBuilder {
             case PhysicalOperator.RowWise plan -> createFilter(node, plan, input, downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
-                new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
+                new PaneNode(
+                        pane,
+                        shareKeyTable(input, pane.keys()),
+                        scope,
+                        downstream,
+                        stages.getStage(input.getStageIndex()),
+                        memory);
             case PhysicalOperator.Exchange exchange ->
                 new ExchangeOperator(
                         exchange, scope, downstream, stages.getLink(input.getStageIndex()), taskIndex, taskCount);
@@ -265,16 +285,22 @@ final class GraphBuilder {
     private Operator addStatefulNode(PhysicalNode node, NodeOutput input, BatchConsumer downstream) {
         StatefulNode predecessor =
                 previous == null ? null : previous.statefulNodes().get(node.id());
-        StatefulNode stateful = predecessor != null && predecessor.tryReattach(node.operator(), input, downstream)
-                ? predecessor
-                : new StatefulNode(node, input, downstream, keys -> shareKeyTable(input, keys), predecessor);
+        StatefulNode stateful =
+                predecessor != null && predecessor.tryReattach(node.operator(), input, downstream, memory)
+                        ? predecessor
+                        : new StatefulNode(
+                                node,
+                                new OperatorLinks(input, downstream),
+                                keys -> shareKeyTable(input, keys),
+                                memory,
+                                predecessor);
         if (node.operator() instanceof PhysicalOperator.WindowMerge merge) {
             // A reattached operator's table stays available to later plans.
             shareKeyTable(input, merge.keys());
         }
         statefulNodes.put(node.id(), stateful);
         stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
-        return stateful.getOperator();
+        return stateful;
     }
 
     private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 /**
  * The wired operators of one task under one plan.
  *
+ * @param unmanagedOperators those that cannot free their memory
  * @param statefulNodes by node ID; the next plan takes over their state
  * @param lookupTables the joined tables, which the next plan reuses if their rows are unchanged
  * @param keyTables the key tables of window operators, which the next plan keeps using
@@ -22,6 +24,8 @@ record GraphParts(
         List<OutputBuffers> openOutputs,
         RowCounter computedRows,
         GraphProfiler profiler,
+        GraphMemory memory,
+        List<Operator> unmanagedOperators,
         Map<String, StatefulNode> statefulNodes,
         Map<ReferenceTable, LookupTable> lookupTables,
         Map<StageKeys, SharedKeyTable> keyTables,

@@ -1,9 +1,11 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -22,10 +24,20 @@ public final class OperatorGraph implements TaskGraph {
         this.parts = parts;
     }
 
-    /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
+    /** Returns a graph with empty state and no memory limit. */
     public static TaskGraph create(
             PhysicalPlan plan, Map<String, ReferenceRows> referenceRows, int taskIndex, int taskCount) {
-        return new OperatorGraph(new GraphBuilder(plan, referenceRows, taskIndex, taskCount, null).buildGraph());
+        return create(plan, referenceRows, taskIndex, taskCount, PageStore.createUnlimited());
+    }
+
+    /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
+    public static TaskGraph create(
+            PhysicalPlan plan,
+            Map<String, ReferenceRows> referenceRows,
+            int taskIndex,
+            int taskCount,
+            PageStore pages) {
+        return new OperatorGraph(new GraphBuilder(plan, referenceRows, taskIndex, taskCount, pages, null).buildGraph());
     }
 
     @Override
@@ -48,37 +60,47 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
-    public List<ByteSlice> writeState(int stage, int chainLength) {
-        return parts.stages().get(stage).writeState(chainLength);
+    public PageList writeState(int stage, int chainLength) {
+        return parts.stages().get(stage).writeState(chainLength, parts.memory().getPages());
     }
 
     @Override
-    public void restoreState(List<ByteSlice> stateFiles) {
-        StateFiles.readChains(stateFiles).forEach((nodeId, chain) -> {
+    public void restoreState(StoredState stored) {
+        stored.takeNodeStates().forEach((nodeId, state) -> {
             StatefulNode node = parts.statefulNodes().get(nodeId);
-            if (node != null) {
-                node.restoreState(chain, parts.taskIndex(), parts.taskCount());
+            if (node == null) {
+                state.release();
+            } else {
+                node.restoreState(state, parts.taskIndex(), parts.taskCount());
             }
         });
     }
 
     @Override
-    public List<ByteSlice> writeQueryState(int queryId) {
-        return QueryStateFile.writeFile(listStatefulNodes(queryId));
+    public PageList writeQueryState(int queryId) {
+        return StateFileWriter.writeQueryState(
+                listStatefulNodes(queryId), parts.memory().getPages());
     }
 
     @Override
-    public void restoreQueryState(int queryId, ByteSlice file) {
-        Iterator<ByteSlice> snapshots = QueryStateFile.readSnapshots(file).iterator();
+    public void restoreQueryState(int queryId, StoredState stored) {
+        Iterator<StateFileReader.NodeState> states =
+                stored.takeNodeStates().values().iterator();
         for (StatefulNode node : listStatefulNodes(queryId)) {
-            node.restoreState(List.of(snapshots.next()), parts.taskIndex(), parts.taskCount());
+            node.restoreState(states.next(), parts.taskIndex(), parts.taskCount());
         }
     }
 
     @Override
     public TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows) {
-        return new OperatorGraph(
-                new GraphBuilder(plan, referenceRows, parts.taskIndex(), parts.taskCount(), parts).buildGraph());
+        return new OperatorGraph(new GraphBuilder(
+                        plan,
+                        referenceRows,
+                        parts.taskIndex(),
+                        parts.taskCount(),
+                        parts.memory().getPages(),
+                        parts)
+                .buildGraph());
     }
 
     @Override
@@ -94,9 +116,17 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
+    public void reconcileMemory() {
+        parts.memory()
+                .reserveBuffers(parts.unmanagedOperators().stream()
+                        .mapToLong(Operator::getOwnedBytes)
+                        .sum());
+    }
+
+    @Override
     public Map<Integer, QueryUsage> measureQueries() {
-        Map<StatefulOperator, Long> queryCounts = parts.pathsByQuery().values().stream()
-                .flatMap(path -> path.statefulOperators().stream())
+        Map<StatefulNode, Long> queryCounts = parts.pathsByQuery().values().stream()
+                .flatMap(path -> path.statefulNodes().stream())
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
         Map<Integer, QueryUsage> usage = new TreeMap<>();
         parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage(queryCounts)));
@@ -105,11 +135,7 @@ public final class OperatorGraph implements TaskGraph {
 
     /** Returns the nodes in the order in which the query's rows pass them. */
     private List<StatefulNode> listStatefulNodes(int queryId) {
-        List<StatefulOperator> operators =
-                Objects.requireNonNull(parts.pathsByQuery().get(queryId)).statefulOperators();
-        return parts.statefulNodes().values().stream()
-                .filter(node -> operators.contains(node.getOperator()))
-                .toList();
+        return Objects.requireNonNull(parts.pathsByQuery().get(queryId)).statefulNodes();
     }
 
     private StageOutput finishStage(int stageIndex, Step step) {
@@ -122,6 +148,7 @@ public final class OperatorGraph implements TaskGraph {
         return new StageOutput(
                 stage.getExchanges().takeMessages(),
                 chunks,
-                parts.computedRows().takeCount());
+                parts.computedRows().takeCount(),
+                parts.memory().takeLargestLoadBytes());
     }
 }

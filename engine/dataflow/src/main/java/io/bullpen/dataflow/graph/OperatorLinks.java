@@ -60,10 +60,15 @@ final class OperatorLinks implements InputBinder, BatchConsumer {
         return true;
     }
 
-    private static final class Link implements ColumnReader {
+    /** A reader whose source can be replaced. */
+    static final class Link implements ColumnReader {
         private ColumnReader reader;
 
         Link(ColumnReader reader) {
+            this.reader = reader;
+        }
+
+        void setReader(ColumnReader reader) {
             this.reader = reader;
         }
 

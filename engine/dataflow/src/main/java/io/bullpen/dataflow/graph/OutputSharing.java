@@ -80,7 +80,8 @@ final class OutputSharing {
                     node.operator() instanceof PhysicalOperator.LookupJoin plan
                             ? selected.addColumns(plan.columnNames().stream())
                             : selected);
-        } else if (operator instanceof OverOperator over
+        } else if (operator instanceof StatefulNode stateful
+                && stateful.getInstance() instanceof OverOperator over
                 && over.preservesBatches()
                 && node.operator() instanceof PhysicalOperator.Over plan) {
             Stream<String> names = plan.calls().stream()

@@ -2,7 +2,6 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.InnerJoinFilter;
 import java.util.List;
@@ -12,41 +11,44 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators between the scan and a plan node that have state or drop rows, and the last exchange. */
 record QueryPath(
-        List<StatefulOperator> statefulOperators,
+        List<StatefulNode> statefulNodes,
         List<InnerJoinFilter> joins,
         @Nullable ExchangeOperator lastExchange) {
     static final QueryPath EMPTY = new QueryPath(List.of(), List.of(), null);
 
     QueryPath appendOperator(Operator operator) {
         return switch (operator) {
-            case StatefulOperator stateful ->
+            case StatefulNode stateful ->
                 new QueryPath(
-                        Stream.concat(statefulOperators.stream(), Stream.of(stateful))
+                        Stream.concat(statefulNodes.stream(), Stream.of(stateful))
                                 .toList(),
                         joins,
                         lastExchange);
             case FilterOperator filter ->
                 new QueryPath(
-                        statefulOperators,
+                        statefulNodes,
                         Stream.concat(joins.stream(), Stream.ofNullable(filter.findInnerJoin()))
                                 .toList(),
                         lastExchange);
-            case ExchangeOperator exchange -> new QueryPath(statefulOperators, joins, exchange);
+            case ExchangeOperator exchange -> new QueryPath(statefulNodes, joins, exchange);
             default -> this;
         };
     }
 
-    TaskGraph.QueryUsage measureUsage(Map<StatefulOperator, Long> queryCounts) {
+    TaskGraph.QueryUsage measureUsage(Map<StatefulNode, Long> queryCounts) {
         long stateBytes = 0;
         long stateShareBytes = 0;
-        for (StatefulOperator operator : statefulOperators) {
+        long pinnedShareBytes = 0;
+        for (StatefulNode operator : statefulNodes) {
             long operatorBytes = operator.getRetainedBytes();
             stateBytes += operatorBytes;
             stateShareBytes += operatorBytes / queryCounts.getOrDefault(operator, 1L);
+            pinnedShareBytes += operator.getPinnedBytes() / queryCounts.getOrDefault(operator, 1L);
         }
         return new TaskGraph.QueryUsage(
                 stateBytes,
                 stateShareBytes,
+                pinnedShareBytes,
                 joins.stream()
                         .map(InnerJoinFilter::sampleDroppedRows)
                         .filter(dropped -> dropped.rowCount() > 0)

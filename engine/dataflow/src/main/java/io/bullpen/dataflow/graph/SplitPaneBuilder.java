@@ -46,6 +46,8 @@ final class SplitPaneBuilder {
                 new PhysicalOperator.PaneAggregate(pane.paneNanos(), pane.keys(), pane.calls(), /* combining= */ false),
                 new PhysicalOperator.Exchange(pane.owner(), null),
                 new PhysicalOperator.PaneAggregate(pane.paneNanos(), outputKeys, pane.calls(), /* combining= */ true));
+        // Its partial aggregates arrive in any order, but its consumers may rely on the order of its own.
+        ((PaneNode) operators.getLast()).disableEarlyEmission();
         return Union.uniteOutputs(List.of(unsplitPartials, splitPartials));
     }
 

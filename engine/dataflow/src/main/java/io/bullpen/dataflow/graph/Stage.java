@@ -1,12 +1,14 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The operators that run between two rounds of messages. */
 final class Stage {
@@ -17,7 +19,7 @@ final class Stage {
 
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
     private final ExchangeGroup exchanges;
-    private int largestPieceBytes;
+    private @Nullable Step currentStep;
 
     Stage(int taskCount) {
         exchanges = new ExchangeGroup(taskCount);
@@ -60,11 +62,12 @@ final class Stage {
         statefulNodes.add(node);
     }
 
-    List<ByteSlice> writeState(int chainLength) {
-        List<ByteSlice> pieces = StateFiles.writeSection(
-                new ByteWriter(largestPieceBytes + largestPieceBytes / 8), statefulNodes, chainLength);
-        largestPieceBytes = pieces.stream().mapToInt(ByteSlice::length).max().orElseThrow();
-        return pieces;
+    PageList writeState(int chainLength, PageStore store) {
+        return StateFileWriter.writeCheckpoint(statefulNodes, chainLength, store);
+    }
+
+    Step getStep() {
+        return Objects.requireNonNull(currentStep);
     }
 
     /** Returns the exchanges that end this stage and begin the next. */
@@ -73,6 +76,7 @@ final class Stage {
     }
 
     void beginStep(Step step) {
+        currentStep = step;
         for (int i = 0; i < listeners.size(); i++) {
             if (needsStep(i, step)) {
                 listeners.get(i).beginStep(step);

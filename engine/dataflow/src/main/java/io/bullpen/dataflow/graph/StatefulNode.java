@@ -2,118 +2,310 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Vector;
 import io.bullpen.exchange.Router;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Step;
 import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.runtime.window.WindowMergeOperator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A stateful operator, with the schedule of its snapshots. Both survive a plan change that leaves its record equal. */
-final class StatefulNode {
-    private final PhysicalNode node;
-    private final OperatorLinks links;
-    private final StatefulOperator operator;
-    private final List<Expression> keys;
-    private final Routing placement;
-    private @Nullable StatefulNode predecessor;
-    private boolean hasSnapshot;
-    private int remainingDeltaCount;
+/**
+ * A stateful operator, with its evicted keys and the schedule of its snapshots. All survive a plan change that leaves its
+ * record equal. An evicted key returns before its next row, and for the end of each window.
+ */
+final class StatefulNode extends ManagedOperator<StatefulOperator> {
+    /** An operator needs about this many times the bytes of its snapshot while it restores that. */
+    private static final int RESTORE_EXPANSION = 6;
 
-    /** Creates an empty operator, to which {@link #migrateState} later copies the state of {@code predecessor}. */
+    private final PhysicalNode node;
+    private final KeyedPlan plan;
+    private final OperatorLinks links;
+    private final BoundColumns keyColumns;
+    private final SnapshotSchedule schedule = new SnapshotSchedule();
+    private GraphMemory memory;
+    private ColdKeys coldKeys;
+    private @Nullable StatefulNode predecessor;
+
+    /** Selects the keys whose state passes between tasks in every step, and which are therefore never evicted. */
+    private StatefulOperator.@Nullable KeyFilter slicedKeys;
+
+    private boolean running;
+    private boolean computingSlices;
+
+    private long stepEndNanos = Long.MIN_VALUE;
+    private long expiryNanos = Long.MIN_VALUE;
+    private long largestPageBytes;
+    private long loadedBytes;
+    private long bytesAfterEviction;
+
+    /** Creates an empty operator, to which {@link #migrateState} later moves the state of {@code predecessor}. */
     StatefulNode(
             PhysicalNode node,
-            NodeOutput input,
-            BatchConsumer downstream,
+            OperatorLinks links,
             Function<List<NamedExpression>, SharedKeyTable> keyTables,
+            GraphMemory memory,
             @Nullable StatefulNode predecessor) {
+        KeyedPlan keyed = KeyedPlan.of(node);
+        super(
+                keyTable -> createOperator(node.operator(), keyTable, links),
+                keyed.sharedKeys(),
+                keyed.window() == null ? new SharedKeyTable(List.of()) : keyTables.apply(keyed.sharedKeys()),
+                memory);
         this.node = node;
+        this.links = links;
+        this.memory = memory;
         this.predecessor = predecessor;
-        links = new OperatorLinks(input, downstream);
-        switch (node.operator()) {
-            case PhysicalOperator.WindowMerge merge -> {
-                operator = new WindowMergeOperator(merge, keyTables.apply(merge.keys()), links, links);
-                keys = merge.keys().stream().map(NamedExpression::expression).toList();
-                placement = merge.placement();
-            }
-            case PhysicalOperator.Over over -> {
-                operator = new OverOperator(over, links, links);
-                keys = over.keys();
-                placement = over.placement();
-            }
-            case PhysicalOperator.Scan _,
-                    PhysicalOperator.RowWise _,
-                    PhysicalOperator.Exchange _,
-                    PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.RowNumber _,
-                    PhysicalOperator.Output _ ->
-                throw new IllegalArgumentException("node " + node.id() + " has no state");
-        }
+        plan = keyed;
+        keyColumns = new BoundColumns(plan.keys(), links);
+        coldKeys = new ColdKeys(memory.getPages());
+    }
+
+    private static StatefulOperator createOperator(
+            PhysicalOperator plan, SharedKeyTable keyTable, OperatorLinks links) {
+        return plan instanceof PhysicalOperator.WindowMerge merge
+                ? new WindowMergeOperator(merge, keyTable, links, links)
+                : new OverOperator((PhysicalOperator.Over) plan, links, links);
     }
 
     String getId() {
         return node.id();
     }
 
-    StatefulOperator getOperator() {
-        return operator;
+    SnapshotSchedule getSchedule() {
+        return schedule;
     }
 
-    boolean hasSnapshot() {
-        return hasSnapshot;
+    ColdKeys getColdKeys() {
+        return coldKeys;
     }
 
-    long getRetainedBytes() {
-        return operator.getRetainedBytes();
+    double getColdSeconds() {
+        return plan.getColdSeconds();
+    }
+
+    /** Returns the size of the state, in memory and on disk. */
+    @Override
+    public long getRetainedBytes() {
+        return getInstance().getRetainedBytes() + coldKeys.getPageBytes();
+    }
+
+    /** Returns the memory that no eviction can free: the index, the sliced keys, and the peak of the largest key. */
+    long getPinnedBytes() {
+        return coldKeys.getIndexBytes()
+                + (GraphMemory.PEAK_FACTOR + 1)
+                        * Math.max(slicedKeys == null ? 0 : charge.getFloorBytes(), largestPageBytes);
+    }
+
+    @Override
+    public void beginStep(Step step) {
+        super.beginStep(step);
+        computingSlices = slicedKeys != null;
+        stepEndNanos = step.end().timeNanos();
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        running = true;
+        if (!coldKeys.isEmpty()) {
+            loadKeys(rowCount);
+        }
+        getInstance().acceptBatch(rowCount);
+        running = false;
+        charge.reserveMemory();
+    }
+
+    @Override
+    public void finishStep(Step step) {
+        running = true;
+        if (!coldKeys.isEmpty() && plan.endsWindow(step)) {
+            finishColdWindows(step);
+        }
+        super.finishStep(step);
+        expireColdKeys();
+        running = false;
+        charge.reserveMemory();
+    }
+
+    /** Keeps the keys that {@code filter} selects in memory, and all keys from each step's start to {@link #finishSlices}. */
+    void setSlicedKeys(StatefulOperator.KeyFilter filter) {
+        slicedKeys = filter;
+    }
+
+    void finishSlices() {
+        computingSlices = false;
+        charge.reserveMemory();
+    }
+
+    boolean canEvict() {
+        return !running && !computingSlices && !getInstance().holdsRows();
+    }
+
+    /** Moves all keys to disk. The frequent ones return with their next rows, so no order of use is tracked. */
+    void evictKeys() {
+        StatefulOperator.KeyList keys = getInstance().listKeys();
+        BitSet sliced = selectSlicedKeys(keys);
+        int[] evicted = IntStream.range(0, keys.size())
+                .filter(index -> !sliced.get(index))
+                .toArray();
+        largestPageBytes = coldKeys.addKeys(keys, evicted, charge.getBytes(), stepEndNanos);
+        List<ByteSlice> slicedStates = new ArrayList<>();
+        for (int[] indexes : splitIntoBatches(sliced.stream().toArray())) {
+            ByteWriter snapshot = new ByteWriter();
+            keys.writeSnapshot(snapshot, indexes);
+            slicedStates.add(snapshot.toSlice());
+        }
+        charge.replaceInstance();
+        if (!slicedStates.isEmpty()) {
+            slicedStates.forEach(snapshot -> getInstance().restoreState(List.of(snapshot), ColdKeys.ALL_KEYS));
+            charge.markFloor();
+        }
+        bytesAfterEviction = charge.getBytes();
+        schedule.invalidateDeltas();
     }
 
     /** Moves this node into a new graph and returns true, if it can serve there as {@code newPlan}. */
-    boolean tryReattach(PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream) {
-        return newPlan.equals(node.operator()) && links.tryReattach(input, downstream);
-    }
-
-    /** Copies the state of the predecessor, if there is one, once all columns are bound. */
-    void migrateState() {
-        if (predecessor != null) {
-            ByteWriter snapshot = new ByteWriter();
-            predecessor.operator.writeSnapshot(snapshot);
-            predecessor = null;
-            operator.restoreState(
-                    List.of(snapshot.toSlice()),
-                    (_, keyCount) -> IntStream.range(0, keyCount).toArray());
-        }
-    }
-
-    /** The operator's next delta would refer to this snapshot, so the next checkpoint takes a snapshot too. */
-    void writeUnscheduledSnapshot(ByteWriter target) {
-        operator.writeSnapshot(target);
-        remainingDeltaCount = 0;
-    }
-
-    void restoreState(List<ByteSlice> snapshotAndDeltas, int taskIndex, int taskCount) {
-        operator.restoreState(snapshotAndDeltas, Router.createKeyFilter(placement, keys, taskIndex, taskCount));
-    }
-
-    /**
-     * Advances to the next checkpoint, and returns true if it takes a snapshot. The first interval is shortened by
-     * {@code phase}, so that nodes which started together take their later snapshots in different checkpoints.
-     */
-    boolean advanceSchedule(int chainLength, int phase) {
-        if (remainingDeltaCount > 0) {
-            remainingDeltaCount--;
+    boolean tryReattach(PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
+        if (!newPlan.equals(node.operator()) || !links.tryReattach(input, downstream)) {
             return false;
         }
-        remainingDeltaCount = chainLength - 1 - (hasSnapshot ? 0 : phase % chainLength);
-        hasSnapshot = true;
+        memory = newMemory;
+        moveToGraph(memory);
+        slicedKeys = null;
         return true;
+    }
+
+    /** Takes over the state of the predecessor, if there is one, once all columns are bound. */
+    void migrateState() {
+        if (predecessor != null) {
+            StatefulNode source = predecessor;
+            predecessor = null;
+            ByteSlice snapshot = source.tryWriteState(StatefulOperator::writeSnapshot);
+            if (snapshot == null) {
+                StatefulOperator.KeyList keys = source.getInstance().listKeys();
+                source.coldKeys.addKeys(keys, IntStream.range(0, keys.size()).toArray(), 0, 0);
+            }
+            source.replaceInstance(source.createKeyTable());
+            if (snapshot != null) {
+                restorePage(snapshot, ColdKeys.ALL_KEYS);
+            }
+            source.coldKeys.drainPages(this::restorePage);
+        } else if (slicedKeys != null) {
+            takeColdKeys().drainPages(this::restorePage);
+        }
+        charge.reserveMemory();
+    }
+
+    void discardState() {
+        coldKeys.dropPagesUntil(Long.MAX_VALUE);
+        replaceInstance(createKeyTable());
+    }
+
+    /** Returns a snapshot or delta of the resident keys, or null if it would exceed the reserved peak. */
+    @Nullable
+    ByteSlice tryWriteState(BiConsumer<StatefulOperator, ByteWriter> stateWriter) {
+        long maxBytes = getInstance().getRetainedBytes() + memory.getHardLimitBytes() / 16;
+        int maxCapacity = (int) Math.min(maxBytes, ByteWriter.MAX_CAPACITY);
+        ByteWriter state = new ByteWriter(1 << 10, maxCapacity);
+        try {
+            stateWriter.accept(getInstance(), state);
+        } catch (ByteWriter.CapacityException _) {
+            return null;
+        }
+        return state.toSlice();
+    }
+
+    /** Adds this task's keys from what one earlier task stored. */
+    void restoreState(StateFileReader.NodeState state, int taskIndex, int taskCount) {
+        StatefulOperator.KeyFilter ownKeys =
+                Router.createKeyFilter(plan.placement(), plan.keys(), taskIndex, taskCount);
+        memory.makeRoomFor(RESTORE_EXPANSION * state.getLargestPartBytes());
+        restoreChain(state.listChain(), ownKeys);
+        state.drainPages((page, removedHashes) -> restorePage(page, ColdPage.excludeHashes(ownKeys, removedHashes)));
+    }
+
+    private void restorePage(ByteSlice snapshot, StatefulOperator.KeyFilter filter) {
+        restoreChain(List.of(snapshot), filter);
+    }
+
+    private void restoreChain(List<ByteSlice> snapshotAndDeltas, StatefulOperator.KeyFilter filter) {
+        getInstance().restoreState(snapshotAndDeltas, filter);
+        schedule.invalidateDeltas();
+        charge.reserveMemory();
+    }
+
+    /** The keys of a batch, or of a step that the operator buffers, must be resident together. */
+    private void loadKeys(int rowCount) {
+        long heldBytes = getInstance().holdsRows() ? loadedBytes : 0;
+        LongConsumer reserver = byteCount -> {
+            loadedBytes = heldBytes + byteCount;
+            memory.reserveLoad(loadedBytes);
+        };
+        coldKeys.loadKeys(keyColumns.readVectors(), rowCount, reserver, this::restorePage);
+    }
+
+    /** Finishes {@code step} for as many keys at a time as fit, and leaves the last of them to the caller. */
+    private void finishColdWindows(Step step) {
+        boolean fits = memory.hasRoomFor(coldKeys.getResidentBytes());
+        takeColdKeys().drainPages((snapshot, filter) -> {
+            if (!fits && charge.getBytes() - bytesAfterEviction > memory.getWorkingSetBytes()) {
+                getInstance().finishStep(step);
+                evictKeys();
+            }
+            restorePage(snapshot, filter);
+        });
+    }
+
+    /** Once per retention period, drops the pages that were evicted before that period. */
+    private void expireColdKeys() {
+        if (plan.retentionNanos() == Long.MAX_VALUE) {
+            return;
+        }
+        if (expiryNanos == Long.MIN_VALUE) {
+            expiryNanos = stepEndNanos;
+        } else if (Long.compareUnsigned(stepEndNanos - expiryNanos, plan.retentionNanos()) > 0) {
+            coldKeys.dropPagesUntil(expiryNanos);
+            expiryNanos = stepEndNanos;
+        }
+    }
+
+    private ColdKeys takeColdKeys() {
+        ColdKeys taken = coldKeys;
+        coldKeys = new ColdKeys(memory.getPages());
+        return taken;
+    }
+
+    private BitSet selectSlicedKeys(StatefulOperator.KeyList keys) {
+        BitSet selected = new BitSet();
+        if (slicedKeys != null) {
+            for (int[] indexes :
+                    splitIntoBatches(IntStream.range(0, keys.size()).toArray())) {
+                for (int row : slicedKeys.selectKeys(keys.gatherKeys(indexes), indexes.length)) {
+                    selected.set(indexes[row]);
+                }
+            }
+        }
+        return selected;
+    }
+
+    private static List<int[]> splitIntoBatches(int[] indexes) {
+        return IntStream.iterate(0, start -> start < indexes.length, start -> start + Vector.BATCH_CAPACITY)
+                .mapToObj(start ->
+                        Arrays.copyOfRange(indexes, start, Math.min(start + Vector.BATCH_CAPACITY, indexes.length)))
+                .toList();
     }
 }

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Step;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The operators of one task under one physical plan. It is pure computation on the task's thread.
+ * The operators of one task under one physical plan. It runs on the task's thread.
  *
  * <p>Exchanges divide the plan into stages. Each stage processes the steps in order, and an earlier stage may be
  * several steps ahead of a later one. What stage {@code s} sends during a step is the input of stage {@code s + 1}
@@ -27,20 +28,20 @@ public interface TaskGraph {
     StageOutput runStage(int stage, Step step, List<ByteSlice> messages);
 
     /**
-     * Returns the state of {@code stage} after a step that is a cut, in pieces. The pieces of a checkpoint's stages are
+     * Returns the state of {@code stage} after a step that is a cut. Those of a checkpoint's stages are
      * concatenated into one state file. An operator writes a snapshot first and then at least once in every
      * {@code chainLength} checkpoints, and deltas otherwise.
      */
-    List<ByteSlice> writeState(int stage, int chainLength);
+    PageList writeState(int stage, int chainLength);
 
-    /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, oldest first. */
-    void restoreState(List<ByteSlice> stateFiles);
+    /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, and releases those. */
+    void restoreState(StoredState stored);
 
-    /** Returns a snapshot of the operators of one query, in pieces, after all stages have finished a cut. */
-    List<ByteSlice> writeQueryState(int queryId);
+    /** Returns a snapshot of the operators of one query, after all stages have finished a cut. */
+    PageList writeQueryState(int queryId);
 
     /** Adds this task's keys from what {@link #writeQueryState} returned in one task, for a query that had all this state. */
-    void restoreQueryState(int queryId, ByteSlice file);
+    void restoreQueryState(int queryId, StoredState stored);
 
     /** Moves the state to a graph for another plan or other reference rows, after all stages have finished a cut. */
     TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);
@@ -48,7 +49,11 @@ public interface TaskGraph {
     /** Returns the counters of the operators between the scan and the output of a query, by node ID. */
     Map<String, OperatorProfile> profileQuery(int queryId);
 
+    /** Returns the size of the state, in memory and on disk. */
     long getRetainedBytes();
+
+    /** Measures the buffers of stateless operators, and evicts state if the worker's account is overdrawn. */
+    void reconcileMemory();
 
     /** Returns the usage of each query, by query ID. A shared operator counts for each of its queries. */
     Map<Integer, QueryUsage> measureQueries();
@@ -57,8 +62,9 @@ public interface TaskGraph {
      * The state of a query's operators, and the rows that its inner joins have dropped under the current plan.
      *
      * @param stateShareBytes as {@code stateBytes}, with each shared operator divided equally among its queries
+     * @param pinnedShareBytes the memory that no eviction can free, divided in the same way
      */
-    record QueryUsage(long stateBytes, long stateShareBytes, List<DroppedRows> droppedRows) {}
+    record QueryUsage(long stateBytes, long stateShareBytes, long pinnedShareBytes, List<DroppedRows> droppedRows) {}
 
     /** The source rows of one step. */
     interface SourceRows {
@@ -74,8 +80,9 @@ public interface TaskGraph {
      *
      * @param messages the possibly empty input of the next stage, by task index
      * @param computedRowCount the input rows of frames, windows and result encoders, once per operator
+     * @param loadedBytes the most evicted state that an operator has loaded at a time
      */
-    record StageOutput(List<ByteSlice> messages, List<OutputChunk> chunks, long computedRowCount) {}
+    record StageOutput(List<ByteSlice> messages, List<OutputChunk> chunks, long computedRowCount, long loadedBytes) {}
 
     /** Rows for one result partition of a query, or for its error output, in the layout of {@code EncodedRecords}. */
     record OutputChunk(int queryId, int output, int rowCount, ByteSlice records) {}

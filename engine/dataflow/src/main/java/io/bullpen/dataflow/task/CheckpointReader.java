@@ -6,31 +6,35 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
-import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Reads the state files of one task over one connection, because all tasks of a cluster connect at the same time. */
 final class CheckpointReader {
+
+    private final TaskContext context;
     private final LogReader reader;
     private final String topic;
 
-    private CheckpointReader(LogReader reader, String topic) {
+    private CheckpointReader(TaskContext context, LogReader reader, String topic) {
+        this.context = context;
         this.reader = reader;
         this.topic = topic;
     }
 
-    /** Returns the contents of the files that {@code task} wrote to {@code topic} for {@code checkpoint}, oldest first. */
-    static CompletableFuture<List<ByteSlice>> readTaskState(
-            LogService log, String topic, Checkpoint checkpoint, int task) {
-        LogReader reader = log.openReader();
-        CheckpointReader files = new CheckpointReader(reader, topic);
+    /** Returns the contents of the files that {@code task} wrote to {@code topic} for {@code checkpoint}. */
+    static CompletableFuture<StoredState> readTaskState(
+            TaskContext context, String topic, Checkpoint checkpoint, int task) {
+        LogReader reader = context.host().getLog().openReader();
+        context.scope().addCloseAction(reader::close);
+        CheckpointReader files = new CheckpointReader(context, reader, topic);
         return files.listFiles(checkpoint, task).thenCompose(files::readFiles).whenComplete((_, _) -> reader.close());
     }
 
@@ -42,44 +46,51 @@ final class CheckpointReader {
         for (Checkpoint.IndexFile index : checkpoint.indexFiles()) {
             int entry = task - firstTask;
             if (entry < index.taskCount()) {
-                return readFile(index.file())
-                        .thenApply(bytes ->
-                                StateIndex.decodeIndex(bytes).taskStates().get(entry));
+                return readFile(index.file()).thenApply(contents -> {
+                    ByteSlice bytes = contents.readBytes(0, Integer.MAX_VALUE);
+                    contents.release();
+                    return StateIndex.decodeIndex(bytes).taskStates().get(entry);
+                });
             }
             firstTask += index.taskCount();
         }
         throw new IllegalArgumentException("the checkpoint has no task " + task);
     }
 
-    private CompletableFuture<List<ByteSlice>> readFiles(List<Checkpoint.StateFile> files) {
-        List<ByteSlice> contents = new ArrayList<>();
+    private CompletableFuture<StoredState> readFiles(List<Checkpoint.StateFile> files) {
+        StoredState contents = new StoredState();
         CompletableFuture<Void> previous = CompletableFuture.allOf();
         for (Checkpoint.StateFile file : files) {
-            previous = previous.thenCompose(_ -> readFile(file)).thenAccept(contents::add);
+            previous = previous.thenCompose(_ -> readFile(file)).thenAcceptAsync(contents::addFile, context.scope());
         }
         return previous.thenApply(_ -> contents);
     }
 
-    private CompletableFuture<ByteSlice> readFile(Checkpoint.StateFile file) {
-        ByteWriter state = new ByteWriter(Math.toIntExact(file.byteCount()));
+    private CompletableFuture<PageList> readFile(Checkpoint.StateFile file) {
+        PageList state = new PageList();
         LogPartition partition = new LogPartition(topic, file.partition());
         Consumer<RecordCursor> visitor = record -> {
             ByteSlice key = record.getKey();
             if (key != null && key.decodeUtf8().equals(file.name())) {
-                StoredFormat.CHECKPOINT.decodeRecord(record, state);
+                ByteWriter payload = new ByteWriter(Math.max(0, record.getValueLength()));
+                StoredFormat.CHECKPOINT.decodeRecord(record, payload);
+                state.addPage(context.pages().addPage(payload.toSlice()));
             }
         };
-        return PartitionScanner.scanRange(reader, Runnable::run, partition, file.offsets(), file.byteCount(), visitor)
+        return PartitionScanner.scanRange(reader, context.scope(), partition, file.offsets(), file.byteCount(), visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
-                .thenApply(_ -> {
-                    if (state.getLength() != file.byteCount()) {
-                        throw new QueryException(
-                                SqlState.DATA_CORRUPTED,
-                                "state file %s in %s has %d bytes, expected %d"
-                                        .formatted(file.name(), partition, state.getLength(), file.byteCount()));
-                    }
-                    return state.toSlice();
-                });
+                .thenApplyAsync(
+                        _ -> {
+                            if (state.getLength() != file.byteCount()) {
+                                throw new QueryException(
+                                        SqlState.DATA_CORRUPTED,
+                                        "state file %s in %s has %d bytes, expected %d"
+                                                .formatted(
+                                                        file.name(), partition, state.getLength(), file.byteCount()));
+                            }
+                            return state;
+                        },
+                        context.scope());
     }
 }

@@ -5,9 +5,10 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StoredFormat;
-import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
+import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +31,7 @@ public final class CheckpointStore {
     /** The partitions of a checkpoint topic. Tasks beyond this number share partitions. */
     public static final int PARTITION_COUNT = 16;
 
+    private static final int CHUNK_BYTES = 1 << 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
     private final TaskContext context;
@@ -48,9 +49,9 @@ public final class CheckpointStore {
     }
 
     /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
-    void addQueryState(int queryId, List<ByteSlice> pieces, List<SourcePoint> replayPoints) {
+    void addQueryState(int queryId, PageList contents, List<SourcePoint> replayPoints) {
         Namespace namespace = context.host().getNamespace();
-        queryStateWrites.add(() -> commitFile(namespace.getCheckpointTopic(queryId), "saved", pieces)
+        queryStateWrites.add(() -> commitFile(namespace.getCheckpointTopic(queryId), "saved", contents)
                 .thenComposeAsync(
                         file -> {
                             var part = new PositionLog.SavedPart(
@@ -65,11 +66,11 @@ public final class CheckpointStore {
     }
 
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
-    CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, List<ByteSlice> pieces) {
+    CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, PageList contents) {
         if (!queryStateWrites.isEmpty()) {
-            return queryStateWrites.remove().get().thenComposeAsync(_ -> writeFile(step, pieces), context.scope());
+            return queryStateWrites.remove().get().thenComposeAsync(_ -> writeFile(step, contents), context.scope());
         }
-        return commitFile(topic, Long.toString(step), pieces)
+        return commitFile(topic, Long.toString(step), contents)
                 .thenApplyAsync(
                         file -> {
                             chain.addLast(file);
@@ -83,11 +84,11 @@ public final class CheckpointStore {
 
     /** Stores a list of state files, after this task's own state file is durable. */
     CompletableFuture<Checkpoint.StateFile> writeIndexFile(List<List<Checkpoint.StateFile>> taskStates) {
-        return commitFile(topic, "index", List.of(new StateIndex(taskStates).encodeIndex()));
+        return commitFile(topic, "index", PageList.of(new StateIndex(taskStates).encodeIndex()));
     }
 
     /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */
-    CompletableFuture<List<List<ByteSlice>>> readOverlappingFiles(int dataflowId, Checkpoint checkpoint) {
+    CompletableFuture<List<StoredState>> readOverlappingFiles(int dataflowId, Checkpoint checkpoint) {
         int writerCount = checkpoint.countTasks();
         if (writerCount == 0) {
             return CompletableFuture.completedFuture(List.of());
@@ -97,8 +98,7 @@ public final class CheckpointStore {
         int lastKeyGroup = KeyGroups.getFirst(context.id().index() + 1, context.getTaskCount()) - 1;
         return Futures.collectAll(IntStream.rangeClosed(
                         KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
-                .mapToObj(
-                        task -> CheckpointReader.readTaskState(context.host().getLog(), sourceTopic, checkpoint, task))
+                .mapToObj(task -> CheckpointReader.readTaskState(context, sourceTopic, checkpoint, task))
                 .toList());
     }
 
@@ -119,38 +119,31 @@ public final class CheckpointStore {
                                 LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
     }
 
-    private CompletableFuture<Checkpoint.StateFile> commitFile(
-            String fileTopic, String suffix, List<ByteSlice> pieces) {
+    private CompletableFuture<Checkpoint.StateFile> commitFile(String fileTopic, String suffix, PageList contents) {
         String name = context.id().generation() + "." + context.id().index() + "." + suffix;
         LogPartition partition = new LogPartition(fileTopic, context.id().index() % PARTITION_COUNT);
 
-        long byteCount = pieces.stream().mapToLong(ByteSlice::length).sum();
-        return commitPieces(
-                        partition,
-                        name,
-                        pieces.stream().map(ByteReader::new).collect(Collectors.toCollection(ArrayDeque::new)))
+        long byteCount = contents.getLength();
+        return commitFrom(0, partition, name, contents)
                 .thenApply(offsets -> new Checkpoint.StateFile(name, partition.index(), offsets, byteCount));
     }
 
-    /** A transaction copies its bytes twice, so a large file takes several. A piece is garbage once it is written. */
-    private CompletableFuture<OffsetRange> commitPieces(LogPartition partition, String name, Deque<ByteReader> pieces) {
+    /** A transaction copies its bytes twice, so a large file takes several. A page is released once it is written. */
+    private CompletableFuture<OffsetRange> commitFrom(
+            long offset, LogPartition partition, String name, PageList contents) {
+        long endOffset = Math.min(offset + context.getSettings().maxStepBytes(), contents.getLength());
         List<RecordChunk> chunks = new ArrayList<>();
-        long freeBytes = context.getSettings().maxStepBytes();
-        while (freeBytes > 0 && !pieces.isEmpty()) {
-            ByteReader piece = pieces.getFirst();
-            ByteSlice bytes = piece.readBytes((int) Math.min(freeBytes, piece.getRemaining()));
+        for (long start = offset; start < endOffset; start += CHUNK_BYTES) {
+            ByteSlice bytes = contents.readBytes(start, (int) Math.min(CHUNK_BYTES, endOffset - start));
             chunks.add(StoredFormat.CHECKPOINT.encodeRecords(partition, name, bytes));
-            freeBytes -= bytes.length();
-            if (piece.getRemaining() == 0) {
-                pieces.removeFirst();
-            }
         }
+        contents.releaseBefore(endOffset);
         CompletableFuture<OffsetRange> head =
                 writer.commit(chunks).thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
-        return pieces.isEmpty()
+        return endOffset == contents.getLength()
                 ? head
                 : head.thenComposeAsync(
-                        first -> commitPieces(partition, name, pieces)
+                        first -> commitFrom(endOffset, partition, name, contents)
                                 .thenApply(rest -> new OffsetRange(first.start(), rest.end())),
                         context.scope());
     }

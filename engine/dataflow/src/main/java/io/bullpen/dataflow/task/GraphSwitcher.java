@@ -5,9 +5,9 @@ import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorGraph;
+import io.bullpen.dataflow.graph.StoredState;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.environment.Futures;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -51,7 +51,7 @@ final class GraphSwitcher {
         this.loadListener = loadListener;
     }
 
-    void addState(List<List<ByteSlice>> filesByTask) {
+    void addState(List<StoredState> filesByTask) {
         pendingRestores.add(next -> filesByTask.forEach(next::restoreState));
     }
 
@@ -107,8 +107,8 @@ final class GraphSwitcher {
         }
     }
 
-    private void addQueryState(int queryId, List<List<ByteSlice>> filesByTask) {
-        pendingRestores.add(next -> filesByTask.forEach(files -> next.restoreQueryState(queryId, files.getFirst())));
+    private void addQueryState(int queryId, List<StoredState> filesByTask) {
+        pendingRestores.add(next -> filesByTask.forEach(files -> next.restoreQueryState(queryId, files)));
     }
 
     /**
@@ -145,7 +145,8 @@ final class GraphSwitcher {
         PhysicalPlan plan = cache.getPlan(catalog, context.dataflow(), queries, timeNanos);
         Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
         graph = graph == null
-                ? OperatorGraph.create(plan, referenceRows, context.id().index(), context.getTaskCount())
+                ? OperatorGraph.create(
+                        plan, referenceRows, context.id().index(), context.getTaskCount(), context.pages())
                 : graph.switchPlan(plan, referenceRows);
         return graph;
     }

@@ -4,6 +4,7 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +18,7 @@ final class PendingStep {
     private final TaskMessage.StepStart announcement;
     private final Step interval;
     private final List<Parcel> receivedOutput = new ArrayList<>();
-    private final List<ByteSlice> statePieces = new ArrayList<>();
+    private final PageList state = new PageList();
     private List<SourcePoint> replayPoints = List.of();
 
     /** The input of the next stage by sender, or null until it has arrived. Stage 0 needs none. */
@@ -73,8 +74,8 @@ final class PendingStep {
                 .toList();
     }
 
-    void addState(List<ByteSlice> pieces) {
-        statePieces.addAll(pieces);
+    void addState(PageList section) {
+        state.addPages(section);
     }
 
     void finishStage(long stageBytes) {
@@ -83,8 +84,8 @@ final class PendingStep {
         nextStage++;
     }
 
-    List<ByteSlice> getState() {
-        return statePieces;
+    PageList getState() {
+        return state;
     }
 
     long getByteCount() {

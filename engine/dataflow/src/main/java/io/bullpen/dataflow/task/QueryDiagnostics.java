@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.runtime.stateless.DroppedRows;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +23,16 @@ public record QueryDiagnostics(
         Map<Integer, List<DroppedRows>> droppedRows) {
     public static final QueryDiagnostics EMPTY = new QueryDiagnostics(Map.of(), Map.of(), Map.of());
     private static final int MAX_SHARE_COUNT = 64;
+    private static final long MIN_PINNED_LIMIT_BYTES = 4 << 20;
 
-    static QueryDiagnostics inspectGraph(TaskGraph graph, Catalog catalog, long defaultMaxStateBytes) {
+    static QueryDiagnostics inspectGraph(TaskGraph graph, Catalog catalog, TaskSettings settings) {
         Map<Integer, String> stateViolations = new TreeMap<>();
         Map<Integer, List<DroppedRows>> droppedRows = new TreeMap<>();
         Map<Integer, TaskGraph.QueryUsage> usageByQuery = graph.measureQueries();
         usageByQuery.forEach((queryId, usage) -> {
             long limitBytes = Optional.ofNullable(catalog.queries().get(queryId))
                     .map(entry -> entry.limits().maxStateBytes())
-                    .orElse(defaultMaxStateBytes);
+                    .orElse(settings.maxStateBytes());
             if (usage.stateBytes() > limitBytes) {
                 stateViolations.put(
                         queryId,
@@ -41,8 +43,28 @@ public record QueryDiagnostics(
                 droppedRows.put(queryId, usage.droppedRows());
             }
         });
-        return new QueryDiagnostics(
-                stateViolations, selectLargestShares(usageByQuery, defaultMaxStateBytes / 8), droppedRows);
+        stateViolations.putAll(
+                findPinnedViolation(usageByQuery, Math.max(MIN_PINNED_LIMIT_BYTES, settings.getMaxResidentBytes())));
+        long minTotalBytes = Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes()) / 8;
+        return new QueryDiagnostics(stateViolations, selectLargestShares(usageByQuery, minTotalBytes), droppedRows);
+    }
+
+    /** Returns the query with the most memory that cannot move to disk, if all together have more than {@code limitBytes}. */
+    private static Map<Integer, String> findPinnedViolation(
+            Map<Integer, TaskGraph.QueryUsage> usageByQuery, long limitBytes) {
+        if (usageByQuery.values().stream()
+                        .mapToLong(TaskGraph.QueryUsage::pinnedShareBytes)
+                        .sum()
+                <= limitBytes) {
+            return Map.of();
+        }
+        Map.Entry<Integer, TaskGraph.QueryUsage> largest = Collections.max(
+                usageByQuery.entrySet(),
+                Comparator.comparingLong(entry -> entry.getValue().pinnedShareBytes()));
+        return Map.of(
+                largest.getKey(),
+                "its largest key and its index of keys on disk need %d bytes of memory in one task, and all queries together may have %d bytes; add workers or heap"
+                        .formatted(largest.getValue().pinnedShareBytes(), limitBytes));
     }
 
     private static Map<Integer, Long> selectLargestShares(

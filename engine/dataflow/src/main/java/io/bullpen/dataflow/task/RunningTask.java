@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.dataflow.graph.StoredState;
 import io.bullpen.environment.log.LogWriter;
 import java.util.EnumMap;
 import java.util.List;
@@ -59,7 +59,7 @@ final class RunningTask {
         rowBudget = RowBudget.getInitialRows(context.getSettings());
     }
 
-    void start(Catalog catalog, List<List<ByteSlice>> stateFiles) {
+    void start(Catalog catalog, List<StoredState> stateFiles) {
         runner.restoreState(stateFiles);
         context.sendToChildren(new TaskMessage.ProgressRequest());
         if (sequencer != null) {
@@ -127,7 +127,9 @@ final class RunningTask {
         metrics.put(TaskMetric.SPILLED_BYTES, reader.getBuffer().getSpilledBytes());
         metrics.put(TaskMetric.UNCOMMITTED_BYTES, sink.getUncommittedBytes());
         metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
-        metrics.put(TaskMetric.STATE_LIMIT_BYTES, context.getSettings().maxQueryStateBytes());
+        metrics.put(TaskMetric.STATE_LIMIT_BYTES, stateMonitor.measureLimitBytes());
+        metrics.put(TaskMetric.RESERVED_BYTES, context.pages().getReservation().getReservedBytes());
+        metrics.put(TaskMetric.PAGED_BYTES, context.pages().getDiskBytes());
         TaskId id = context.id();
         return new TaskStatus(
                 id.dataflowId(),

@@ -4,12 +4,15 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 
 /**
- * Measures the state of a task's graph. That visits every pane of every operator, so the interval between two
+ * Measures the state of a task's graph. That visits every operator of every query, so the interval between two
  * measurements grows with their cost.
  */
 final class StateMonitor {
     private static final int INTERVAL_TO_COST_RATIO = 250;
     private static final int MAX_INTERVAL_MILLIS = 5000;
+
+    /** The disk also takes the state files during a restore, and the results when a window ends. */
+    private static final int DISK_BYTES_PER_STATE_BYTE = 3;
 
     private final TaskContext context;
     private long dueMillis = Long.MIN_VALUE;
@@ -21,15 +24,22 @@ final class StateMonitor {
     }
 
     void measureIfDue(TaskGraph graph, Catalog catalog) {
+        graph.reconcileMemory();
         long startMillis = context.scope().getElapsedMillis();
         if (startMillis < dueMillis) {
             return;
         }
         stateBytes = graph.getRetainedBytes();
-        diagnostics = QueryDiagnostics.inspectGraph(
-                graph, catalog, context.getSettings().maxQueryStateBytes());
+        diagnostics = QueryDiagnostics.inspectGraph(graph, catalog, context.getSettings());
         long costMillis = context.scope().getElapsedMillis() - startMillis;
         dueMillis = startMillis + Math.min(INTERVAL_TO_COST_RATIO * costMillis, MAX_INTERVAL_MILLIS);
+    }
+
+    /** Returns a thread's share of the state that the worker can hold. */
+    long measureLimitBytes() {
+        TaskSettings settings = context.getSettings();
+        long diskBytes = context.pages().measureDiskShareBytes() / DISK_BYTES_PER_STATE_BYTE;
+        return Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes() + diskBytes);
     }
 
     long getStateBytes() {

@@ -2,10 +2,11 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.dataflow.graph.StoredState;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.environment.Scope;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,7 +67,7 @@ final class StepRunner {
         shuffle = new Shuffle(context, this::onStageInput);
     }
 
-    void restoreState(List<List<ByteSlice>> filesByTask) {
+    void restoreState(List<StoredState> filesByTask) {
         graphs.addState(filesByTask);
     }
 
@@ -183,17 +184,16 @@ final class StepRunner {
         context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
         List<Parcel> parcels =
                 outputRouter.buildParcels(output, step.getInterval().end(), catalog);
-        step.finishStage(Parcel.countBytes(parcels));
+        step.finishStage(Parcel.countBytes(parcels) + output.loadedBytes());
         shuffle.sendParcels(step.getAnnouncement().step(), stage, parcels);
         if (step.getAnnouncement().checkpoint()) {
             step.addState(writeState(stage));
         }
     }
 
-    private List<ByteSlice> writeState(int stage) {
+    private PageList writeState(int stage) {
         long startMillis = context.scope().getElapsedMillis();
-        List<ByteSlice> state =
-                getGraph().writeState(stage, context.getSettings().chainLength());
+        PageList state = getGraph().writeState(stage, context.getSettings().chainLength());
         context.metrics()
                 .merge(TaskMetric.MAX_SNAPSHOT_MILLIS, context.scope().getElapsedMillis() - startMillis, Math::max);
         return state;

@@ -4,8 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
@@ -39,6 +40,8 @@ public final class Task {
         Generation generation = Objects.requireNonNull(dataflow.generation());
         TaskGrid grid =
                 TaskGrid.of(generation.tasks().size(), host.getSettings().maxSingleRowTasks());
+        PageStore pages = host.openPageStore();
+        scope.addCloseAction(pages::close);
         context = new TaskContext(
                 id,
                 dataflow,
@@ -47,6 +50,7 @@ public final class Task {
                 grid.listChildren(id.index()),
                 host,
                 scope,
+                pages,
                 new EnumMap<>(TaskMetric.class));
     }
 
@@ -124,7 +128,7 @@ public final class Task {
         return scope.adoptResource(context.host().getLog().openWriter(transactionalId), LogWriter::close);
     }
 
-    private void run(RunningTask task, Catalog catalog, List<List<ByteSlice>> stateFiles) {
+    private void run(RunningTask task, Catalog catalog, List<StoredState> stateFiles) {
         running = task;
         task.start(catalog, stateFiles);
         deferredEvents.forEach(event -> event.accept(task));

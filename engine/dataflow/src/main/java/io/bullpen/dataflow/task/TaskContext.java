@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.Scope;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ record TaskContext(
         List<Integer> children,
         TaskHost host,
         Scope scope,
+        PageStore pages,
         Map<TaskMetric, Long> metrics) {
     static final int SEQUENCER_TASK = 0;
 

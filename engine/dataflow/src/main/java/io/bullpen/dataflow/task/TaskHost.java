@@ -2,6 +2,7 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.statistics.SampleReport;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,9 @@ public interface TaskHost {
     TaskSettings getSettings();
 
     PlanCache getPlanCache();
+
+    /** Returns a store for one task, which draws on the worker's memory and disk. */
+    PageStore openPageStore();
 
     /** Returns a catalog with every transaction that was acknowledged before the call. */
     CompletableFuture<Catalog> readLatestCatalog();

@@ -30,7 +30,11 @@ public enum TaskMetric {
     SPILLED_BYTES,
     /** Gauge: output that waits for a commit. */
     UNCOMMITTED_BYTES,
-    /** Gauge: operator state. */
+    /** Gauge: what the task has reserved in its worker's memory account. */
+    RESERVED_BYTES,
+    /** Gauge: evicted state, output and state files on disk. */
+    PAGED_BYTES,
+    /** Gauge: operator state, in memory and on disk. */
     STATE_BYTES,
     /** Gauge: one thread's share of the state that its worker may hold. */
     STATE_LIMIT_BYTES,

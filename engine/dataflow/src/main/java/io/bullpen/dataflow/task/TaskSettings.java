@@ -10,7 +10,9 @@ import java.nio.file.Path;
  * @param maxStepRows the rows that one reader releases in a step, approximately
  * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
  * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
- * @param maxQueryStateBytes the default of a query's {@code 'max-state'}, and a thread's share of the limit of its worker
+ * @param maxMemoryBytes a thread's share of the worker's memory account
+ * @param maxStateBytes a thread's share of the state that its worker holds in memory and on disk, if the disk has room.
+ *     It is also the default of a query's {@code 'max-state'}.
  * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
  * @param chainLength the number of checkpoints over which all operators write a full snapshot
  * @param maxSingleRowTasks the most tasks that exchange rows without relays; it must be the same on every worker
@@ -21,7 +23,8 @@ public record TaskSettings(
         int maxStepRows,
         long maxStepBytes,
         long maxBufferedBytes,
-        long maxQueryStateBytes,
+        long maxMemoryBytes,
+        long maxStateBytes,
         int maxFetchBytes,
         int chainLength,
         int maxSingleRowTasks,
@@ -38,11 +41,17 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
-                heapBytes * 2 / 5,
+                heapBytes / 2,
+                heapBytes * 8,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
                 DEFAULT_CHAIN_LENGTH,
                 32,
                 spillDirectory);
+    }
+
+    /** Returns the part of {@code maxMemoryBytes} that state may keep for good. */
+    long getMaxResidentBytes() {
+        return maxMemoryBytes / 5 * 4;
     }
 
     public TaskSettings withIntervals(int newStepIntervalMillis, int newCheckpointIntervalMillis) {
@@ -52,7 +61,8 @@ public record TaskSettings(
                 maxStepRows,
                 maxStepBytes,
                 maxBufferedBytes,
-                maxQueryStateBytes,
+                maxMemoryBytes,
+                maxStateBytes,
                 maxFetchBytes,
                 chainLength,
                 maxSingleRowTasks,

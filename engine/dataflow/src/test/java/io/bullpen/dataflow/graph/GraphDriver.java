@@ -1,13 +1,16 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.memory.DiskAccount;
+import io.bullpen.dataflow.memory.MemoryAccount;
+import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.runtime.Step;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,18 +24,22 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. */
+/** Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. Half of the tasks have so little memory that they evict their state. */
 final class GraphDriver {
     private final StreamTable table;
     private final Scenario scenario;
     private final Random random;
+    private final Random memoryRandom;
     private final int chainLength;
     private final CollectedOutput output = new CollectedOutput();
     private List<DrivenTask> tasks = List.of();
 
     private final class DrivenTask {
         private final BoxedSource source = new BoxedSource(table, random);
-        private final List<ByteSlice> stateFiles = new ArrayList<>();
+        private final List<PageList> stateFiles = new ArrayList<>();
+        private final PageStore pages = new PageStore(
+                new MemoryAccount(memoryRandom.nextBoolean() ? 1L << 40 : 1L << memoryRandom.nextInt(10, 20), 1),
+                new DiskAccount(Path.of(System.getProperty("java.io.tmpdir")), 1));
         private TaskGraph graph;
     }
 
@@ -41,6 +48,7 @@ final class GraphDriver {
         this.scenario = scenario;
         this.random = random;
         chainLength = random.nextInt(1, 5);
+        memoryRandom = new Random(scenario.getEndNanos());
     }
 
     CollectedOutput runScenario() {
@@ -71,6 +79,7 @@ final class GraphDriver {
             start = end;
         }
         runSteps(pendingSteps, unreleasedRows);
+        tasks.forEach(task -> task.pages.close());
         return output;
     }
 
@@ -94,11 +103,12 @@ final class GraphDriver {
                 .limit(random.nextInt(1, random.nextBoolean() ? 4 : 9))
                 .toList();
         for (int index = 0; index < started.size(); index++) {
-            TaskGraph graph =
-                    OperatorGraph.create(plan, scenario.computeReferenceRows(timeNanos), index, started.size());
-            tasks.forEach(earlier -> graph.restoreState(earlier.stateFiles));
+            TaskGraph graph = OperatorGraph.create(
+                    plan, scenario.computeReferenceRows(timeNanos), index, started.size(), started.get(index).pages);
+            tasks.forEach(earlier -> graph.restoreState(readFiles(earlier.stateFiles)));
             started.get(index).graph = graph;
         }
+        tasks.forEach(task -> task.pages.close());
         tasks = started;
     }
 
@@ -145,15 +155,23 @@ final class GraphDriver {
     }
 
     private void writeStateFile(DrivenTask task) {
-        ByteWriter file = new ByteWriter();
+        PageList file = new PageList();
         for (int stage = 0; stage < task.graph.getStageCount(); stage++) {
-            task.graph
-                    .writeState(stage, chainLength)
-                    .forEach(piece -> file.writeBytes(piece.array(), piece.offset(), piece.length()));
+            file.addPages(task.graph.writeState(stage, chainLength));
         }
-        task.stateFiles.add(file.toSlice());
+        task.stateFiles.add(file);
         if (task.stateFiles.size() > chainLength) {
-            task.stateFiles.removeFirst();
+            task.stateFiles.removeFirst().release();
         }
+    }
+
+    private static StoredState readFiles(List<PageList> files) {
+        StoredState state = new StoredState();
+        for (PageList file : files) {
+            PageList copy = new PageList();
+            file.forEachPage(0, file.getLength(), page -> copy.addPage(page.retain()));
+            state.addFile(copy);
+        }
+        return state;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -43,10 +44,14 @@ class StateFilesTest {
         List<ByteSlice> files = new ArrayList<>();
         List<Long> snapshotCounts = new ArrayList<>();
         for (int checkpoint = 0; checkpoint < 7; checkpoint++) {
-            files.add(graph.writeState(1, CHAIN_LENGTH).getFirst());
-            var chains = StateFiles.readChains(files.subList(Math.max(0, files.size() - CHAIN_LENGTH), files.size()));
-            snapshotCounts.add(
-                    chains.values().stream().filter(chain -> chain.size() == 1).count());
+            files.add(graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE));
+            StoredState stored = new StoredState();
+            files.subList(Math.max(0, files.size() - CHAIN_LENGTH), files.size())
+                    .forEach(file -> stored.addFile(PageList.of(file)));
+            var chains = stored.takeNodeStates();
+            snapshotCounts.add(chains.values().stream()
+                    .filter(chain -> chain.listChain().size() == 1)
+                    .count());
         }
         assertThat(snapshotCounts).containsExactly(6L, 2L, 2L, 2L, 2L, 2L, 2L);
     }
@@ -54,14 +59,15 @@ class StateFilesTest {
     @Test
     void rejectsDeltasWithoutASnapshot() {
         graph.writeState(1, CHAIN_LENGTH);
-        List<ByteSlice> files = List.of(graph.writeState(1, CHAIN_LENGTH).getFirst());
+        StoredState files = new StoredState().addFile(graph.writeState(1, CHAIN_LENGTH));
         assertThatThrownBy(() -> graph.restoreState(files)).hasMessageContaining("has no snapshot");
     }
 
     @Test
     void rejectsAnUnknownVersion() {
-        ByteSlice file = graph.writeState(1, CHAIN_LENGTH).getFirst();
+        ByteSlice file = graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE);
         ByteWriter.putVarint(file.array(), file.offset(), 9);
-        assertThatThrownBy(() -> graph.restoreState(List.of(file))).hasMessageContaining("version 9");
+        assertThatThrownBy(() -> graph.restoreState(new StoredState().addFile(PageList.of(file))))
+                .hasMessageContaining("version 9");
     }
 }

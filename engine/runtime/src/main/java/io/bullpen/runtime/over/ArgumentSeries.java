@@ -157,13 +157,14 @@ final class ArgumentSeries {
     }
 
     long getRetainedBytes() {
-        return values.getRetainedBytes()
-                + starts.values().stream()
-                        .mapToLong(CallStart::getRetainedBytes)
-                        .sum()
-                + columns.stream()
-                        .mapToLong(column -> column.accumulators.getRetainedBytes())
-                        .sum();
+        long byteCount = values.getRetainedBytes();
+        for (CallStart start : starts.values()) {
+            byteCount += start.getRetainedBytes();
+        }
+        for (FrameColumn column : columns) {
+            byteCount += column.accumulators.getRetainedBytes();
+        }
+        return byteCount;
     }
 
     private void createColumns() {

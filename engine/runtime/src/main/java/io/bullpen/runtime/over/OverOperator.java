@@ -111,8 +111,23 @@ public final class OverOperator implements StatefulOperator {
     }
 
     @Override
+    public KeyList listKeys() {
+        return state.snapshots.listKeys();
+    }
+
+    @Override
+    public boolean holdsRows() {
+        return stepBuffer != null && stepBuffer.getRowCount() > 0;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return state.getRetainedBytes();
+    }
+
+    @Override
+    public long getOwnedBytes() {
+        return state.getRetainedBytes() + (stepBuffer == null ? 0 : stepBuffer.getRetainedBytes());
     }
 
     private ColumnReader bindBlockColumn(ColumnReference column) {

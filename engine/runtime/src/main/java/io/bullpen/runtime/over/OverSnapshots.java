@@ -45,7 +45,42 @@ final class OverSnapshots {
 
     void writeDelta(ByteWriter target) {
         KeyChanges changes = listChanges(writtenKeyCount == 0);
-        writeKeys(target, changes);
+        int[] newKeyIds = IntStream.range(writtenKeyCount, runs.keys.size()).toArray();
+        writtenKeyCount = runs.keys.size();
+        writeKeys(target, newKeyIds, changes.keyIds(), changes);
+        writeSections(target, changes);
+    }
+
+    StatefulOperator.KeyList listKeys() {
+        int[] allKeyIds = listChanges(true).keyIds();
+        return new StatefulOperator.KeyList() {
+            @Override
+            public int size() {
+                return allKeyIds.length;
+            }
+
+            @Override
+            public Vector[] gatherKeys(int[] indexes) {
+                return runs.keys.gatherKeys(findKeyIds(indexes), indexes.length);
+            }
+
+            @Override
+            public void writeSnapshot(ByteWriter target, int[] indexes) {
+                int[] keyIds = findKeyIds(indexes);
+                long[] rowCounts =
+                        Arrays.stream(keyIds).mapToLong(runs::getKeyRowCount).toArray();
+                KeyChanges changes = new KeyChanges(keyIds, rowCounts, true);
+                writeKeys(target, keyIds, IntStream.range(0, keyIds.length).toArray(), changes);
+                writeSections(target, changes);
+            }
+
+            private int[] findKeyIds(int[] indexes) {
+                return Arrays.stream(indexes).map(index -> allKeyIds[index]).toArray();
+            }
+        };
+    }
+
+    private void writeSections(ByteWriter target, KeyChanges changes) {
         for (ArgumentSeries series : allSeries) {
             NamedSections.writeSection(target, series.listCallNames(), () -> series.writeState(target, changes));
         }
@@ -98,16 +133,15 @@ final class OverSnapshots {
         return (long) writtenRowCounts.length * Long.BYTES;
     }
 
-    private void writeKeys(ByteWriter target, KeyChanges changes) {
-        int[] newKeyIds = IntStream.range(writtenKeyCount, runs.keys.size()).toArray();
-        writtenKeyCount = runs.keys.size();
+    /** {@code storedIds} has the index of each changed key among all keys that the snapshot and its deltas list. */
+    private void writeKeys(ByteWriter target, int[] newKeyIds, int[] storedIds, KeyChanges changes) {
         target.writeByte(changes.complete() ? 1 : 0);
         target.writeVarint(newKeyIds.length);
         runs.keys.writeKeys(target, newKeyIds, newKeyIds.length);
         target.writeVarint(changes.size());
         for (int i = 0; i < changes.size(); i++) {
             int keyId = changes.keyIds()[i];
-            target.writeVarint(i == 0 ? keyId : keyId - changes.keyIds()[i - 1]);
+            target.writeVarint(storedIds[i] - (i == 0 ? 0 : storedIds[i - 1]));
             target.writeVarint(changes.appendedCounts()[i]);
             writtenRowCounts[keyId] = runs.getKeyRowCount(keyId);
         }

@@ -82,10 +82,11 @@ final class OverState {
     }
 
     long getRetainedBytes() {
-        return runs.getRetainedBytes()
-                + times.getRetainedBytes()
-                + snapshots.getRetainedBytes()
-                + allSeries.stream().mapToLong(ArgumentSeries::getRetainedBytes).sum();
+        long byteCount = runs.getRetainedBytes() + times.getRetainedBytes() + snapshots.getRetainedBytes();
+        for (ArgumentSeries series : allSeries) {
+            byteCount += series.getRetainedBytes();
+        }
+        return byteCount;
     }
 
     void compactDictionaries() {

@@ -266,9 +266,11 @@ final class RowHistory {
     }
 
     long getRetainedBytes() {
-        return Arrays.stream(activeLanes)
-                .mapToLong(PrefixLane::getRetainedBytes)
-                .sum();
+        long byteCount = 0;
+        for (PrefixLane lane : activeLanes) {
+            byteCount += lane.getRetainedBytes();
+        }
+        return byteCount;
     }
 
     private RingSegments getRequests() {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Lets several tasks compute the time slices of a key in parallel, by a prefix scan over three stages of each step.
@@ -31,7 +32,7 @@ import java.util.TreeMap;
  * of slices. The combiner's copy starts from the state that the owner sends in the first step of a plan.
  */
 public final class SliceBoundaries {
-    private final OverOperator operator;
+    private final Supplier<OverOperator> operator;
     private final OverState tails;
     private final OverState combined;
     private final Placement placement;
@@ -68,7 +69,7 @@ public final class SliceBoundaries {
     /** {@code slicedInput} has the sliced rows that {@code operator} receives two stages later. */
     public SliceBoundaries(
             PhysicalOperator.Over plan,
-            OverOperator operator,
+            Supplier<OverOperator> operator,
             InputBinder slicedInput,
             Placement placement,
             StageLink toCombiners,
@@ -79,8 +80,8 @@ public final class SliceBoundaries {
         combined = new OverState(plan, slicedInput);
         initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
         tailOutbox = toCombiners.addChannel(this::combineTails);
-        boundaryOutbox =
-                fromCombiners.addChannel(frames -> loadedKeyIds.addAll(replaceStates(operator.getState(), frames)));
+        boundaryOutbox = fromCombiners.addChannel(
+                frames -> loadedKeyIds.addAll(replaceStates(operator.get().getState(), frames)));
         finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
     }
 
@@ -96,7 +97,7 @@ public final class SliceBoundaries {
     public void sendTails() {
         if (!initialStatesSent) {
             initialStatesSent = true;
-            routeStates(initialOutbox, operator.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
+            routeStates(initialOutbox, operator.get().getState(), listOwnedSlicedKeys(), placement.combinerOffset());
         }
         if (tailKeyIds.isEmpty()) {
             return;
@@ -116,9 +117,9 @@ public final class SliceBoundaries {
 
     /** Ends the third stage, after the operator has finished the step. */
     public void restoreOwnership() {
-        operator.getState().clearStates(loadedKeyIds.toIntArray());
+        operator.get().getState().clearStates(loadedKeyIds.toIntArray());
         loadedKeyIds.clear();
-        replaceStates(operator.getState(), finalStates);
+        replaceStates(operator.get().getState(), finalStates);
         finalStates = List.of();
     }
 
@@ -136,8 +137,8 @@ public final class SliceBoundaries {
     }
 
     private int[] listOwnedSlicedKeys() {
-        int[] keyIds = operator.getState().snapshots.listChanges(true).keyIds();
-        Vector[] keys = operator.getState().runs.keys.gatherKeys(keyIds, keyIds.length);
+        int[] keyIds = operator.get().getState().snapshots.listChanges(true).keyIds();
+        Vector[] keys = operator.get().getState().runs.keys.gatherKeys(keyIds, keyIds.length);
         return Arrays.stream(placement.slicedKeys().selectKeys(keys, keyIds.length))
                 .map(index -> keyIds[index])
                 .toArray();

@@ -46,6 +46,14 @@ final class StepBuffer implements InputBinder, BatchConsumer {
         rowCount += batchRowCount;
     }
 
+    long getRetainedBytes() {
+        long byteCount = 0;
+        for (ColumnBuffer buffer : buffers) {
+            byteCount += buffer.getRetainedBytes();
+        }
+        return byteCount;
+    }
+
     int getRowCount() {
         return rowCount;
     }

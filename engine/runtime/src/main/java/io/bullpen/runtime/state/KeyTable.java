@@ -114,9 +114,11 @@ public final class KeyTable {
     }
 
     public long getRetainedBytes() {
-        return ((long) slots.length + hashes.length) * Long.BYTES
-                + digitIndex.getRetainedBytes()
-                + Arrays.stream(columns).mapToLong(KeyColumn::getRetainedBytes).sum();
+        long byteCount = ((long) slots.length + hashes.length) * Long.BYTES + digitIndex.getRetainedBytes();
+        for (KeyColumn column : columns) {
+            byteCount += column.getRetainedBytes();
+        }
+        return byteCount;
     }
 
     private Vector[] createVectors() {

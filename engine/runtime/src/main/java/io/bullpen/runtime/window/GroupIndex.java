@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupIndex {
     private static final long MAX_SLOTS_PER_GROUP = 32;
+    private static final long SPARSE_ENTRY_BYTES = 16;
 
     private final BitSet denseKeys = new BitSet();
     private int[] denseGroups = IntArrays.EMPTY_ARRAY;
@@ -66,6 +67,7 @@ final class GroupIndex {
     }
 
     long getRetainedBytes() {
-        return (long) denseGroups.length * Integer.BYTES;
+        return (long) denseGroups.length * Integer.BYTES
+                + (sparseGroups == null ? 0 : sparseGroups.size() * SPARSE_ENTRY_BYTES);
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -17,7 +18,10 @@ final class Pane {
     /** The direct range extends over the IDs of which at least one in this many is in use. */
     private static final int MAX_DIRECT_SLOTS_PER_KEY = 2;
 
+    private static final long OVERHEAD_BYTES = 320;
+
     private final long index;
+    private final LongConsumer sizeListener;
     private final AggregateTable aggregates;
     private final int expectedIndexedCount;
     private final int firstDirectGroup;
@@ -25,6 +29,7 @@ final class Pane {
     private GroupIndex indexedGroups = new GroupIndex();
 
     private int indexedCount;
+    private long reportedBytes;
 
     /** How a pane is laid out for the keys that it expects. */
     record Layout(int directCount, int indexedCount) {
@@ -44,7 +49,9 @@ final class Pane {
         }
     }
 
-    Pane(long index, AggregateTable aggregates, Layout layout) {
+    /** Creates a pane that passes each change of its memory to {@code sizeListener}. */
+    Pane(long index, AggregateTable aggregates, Layout layout, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
         this.index = index;
         this.aggregates = aggregates;
         expectedIndexedCount = layout.indexedCount();
@@ -79,6 +86,7 @@ final class Pane {
         if (keyCount > usedDirectKeys.length) {
             indexedGroups.reserveKeys(keyCount, Math.max(expectedIndexedCount, indexedCount + rowCount));
         }
+        reportSize(OVERHEAD_BYTES + usedDirectKeys.length + indexedGroups.getRetainedBytes());
     }
 
     int getOrCreateGroup(int keyId) {
@@ -131,11 +139,13 @@ final class Pane {
         IntArrayList keyIds = listKeys();
         aggregates.releaseGroups(findGroups(keyIds.elements(), keyIds.size()), keyIds.size());
         aggregates.releaseEmptyGroups(firstDirectGroup, usedDirectKeys.length);
+        reportSize(0);
         return Layout.chooseFor(keyIds);
     }
 
-    long getRetainedBytes() {
-        return usedDirectKeys.length + indexedGroups.getRetainedBytes();
+    private void reportSize(long byteCount) {
+        sizeListener.accept(byteCount - reportedBytes);
+        reportedBytes = byteCount;
     }
 
     /** Returns the key's group and adds a direct key to the pane, or returns {@link AggregateTable#EMPTY_GROUP}. */
@@ -147,7 +157,7 @@ final class Pane {
         return firstDirectGroup + keyId;
     }
 
-    private IntArrayList listKeys() {
+    IntArrayList listKeys() {
         int[] keyIds = new int[usedDirectKeys.length + indexedCount];
         int directCount = 0;
         for (int keyId = 0; keyId < usedDirectKeys.length; keyId++) {
@@ -157,7 +167,7 @@ final class Pane {
         return IntArrayList.wrap(keyIds, indexedGroups.listKeys(keyIds, directCount));
     }
 
-    private int[] findGroups(int[] keyIds, int keyCount) {
+    int[] findGroups(int[] keyIds, int keyCount) {
         int[] groups = new int[keyCount];
         getOrCreateGroups(keyIds, keyCount, groups);
         return groups;

@@ -46,4 +46,9 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
     public final long getRetainedBytes() {
         return table.getRetainedBytes();
     }
+
+    @Override
+    public final long getOwnedBytes() {
+        return table.getOwnedBytes();
+    }
 }

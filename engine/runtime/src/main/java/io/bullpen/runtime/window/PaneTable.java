@@ -35,6 +35,7 @@ final class PaneTable {
     private final Supplier<Runs> runBuffer;
     private final Supplier<Vector> paneIndexBuffer;
     private KeyTable keys;
+    private long paneBytes;
 
     /** That of the last removed pane. Only one pane gets it, because a step may create thousands. */
     private Pane.Layout nextLayout = Pane.Layout.EMPTY;
@@ -134,7 +135,7 @@ final class PaneTable {
     Pane getOrCreatePane(long paneIndex) {
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
-            pane = new Pane(paneIndex, aggregates, nextLayout);
+            pane = new Pane(paneIndex, aggregates, nextLayout, change -> paneBytes += change);
             nextLayout = Pane.Layout.EMPTY;
             panes.put(paneIndex, pane);
         }
@@ -162,8 +163,11 @@ final class PaneTable {
         return keys.getRetainedBytes()
                         * Math.min(keys.size(), aggregates.getPeakGroupCount())
                         / Math.max(keys.size(), 1)
-                + aggregates.getRetainedBytes()
-                + getPanes().stream().mapToLong(Pane::getRetainedBytes).sum();
+                + getOwnedBytes();
+    }
+
+    long getOwnedBytes() {
+        return aggregates.getRetainedBytes() + paneBytes;
     }
 
     private Vector computePaneIndexes(int rowCount) {

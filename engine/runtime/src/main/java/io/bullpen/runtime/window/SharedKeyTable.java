@@ -26,6 +26,17 @@ public final class SharedKeyTable {
         table = KeyTable.createShared(types);
     }
 
+    public long getRetainedBytes() {
+        return table.getRetainedBytes();
+    }
+
+    /** Frees all keys, after the last operator that used them has been discarded. */
+    public void clear() {
+        table = KeyTable.createShared(types);
+        largestGroupCount = 0;
+        copiedKeyCount = 0;
+    }
+
     /** Returns the table for an operator that has had up to {@code peakGroupCount} groups at a time. */
     KeyTable getCurrentTable(int peakGroupCount) {
         largestGroupCount = Math.max(largestGroupCount, peakGroupCount);

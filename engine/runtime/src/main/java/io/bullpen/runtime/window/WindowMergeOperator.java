@@ -24,6 +24,9 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
     /** Every window that ends at or before the start of this pane has been emitted. */
     private long emittedIndex = Long.MIN_VALUE;
 
+    /** True if panes have gained groups that the assembler has not seen. */
+    private boolean restored;
+
     private long windowStartIndex;
     private long windowEndIndex;
 
@@ -66,6 +69,10 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
     void emitCompletedGroups(Step step) {
         long limitIndex = grid.getPaneIndex(step.end().timeNanos());
         if (limitIndex > emittedIndex) {
+            if (restored) {
+                restored = false;
+                assembler.discardDerivedState();
+            }
             assembler.emitWindows(emittedIndex, limitIndex, this::emitGroups);
             emittedIndex = limitIndex;
         }
@@ -87,6 +94,12 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
     @Override
     public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
         emittedIndex = Math.max(emittedIndex, snapshots.restoreParts(snapshotAndDeltas, filter));
+        restored = true;
+    }
+
+    @Override
+    public KeyList listKeys() {
+        return new GroupsByKey(table, snapshots, emittedIndex);
     }
 
     private void emitGroups(GroupBatch batch, long startIndex, long endIndex) {

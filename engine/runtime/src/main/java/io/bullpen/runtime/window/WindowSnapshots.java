@@ -53,10 +53,7 @@ final class WindowSnapshots {
     }
 
     void writeDelta(ByteWriter target, long emittedIndex) {
-        target.writeByte(VERSION);
-        target.writeVarint(emittedIndex);
-        codec.writeHeader(target);
-        target.writeVarint(table.getPanes().size());
+        writeHeader(target, emittedIndex, table.getPanes().size());
         long previousIndex = 0;
         for (Pane pane : table.getPanes()) {
             target.writeVarint(pane.getIndex() - previousIndex);
@@ -65,6 +62,17 @@ final class WindowSnapshots {
             target.writeVarint(0);
         }
         Arrays.fill(changedGroups, false);
+    }
+
+    /** Writes a snapshot of the given groups, by pane index, which need not be at a cut. */
+    void writeGroups(ByteWriter target, long emittedIndex, long[] paneIndexes, List<GroupBatch> groupsByPane) {
+        writeHeader(target, emittedIndex, paneIndexes.length);
+        for (int i = 0; i < paneIndexes.length; i++) {
+            target.writeVarint(paneIndexes[i] - (i == 0 ? 0 : paneIndexes[i - 1]));
+            GroupBatch batch = groupsByPane.get(i);
+            writeBlock(target, batch.getKeyIds(), batch.getGroups(), batch.size(), /* atCut= */ false);
+            target.writeVarint(0);
+        }
     }
 
     /** Adds the selected keys to the table, and returns the emitted index of the newest part. */
@@ -88,10 +96,21 @@ final class WindowSnapshots {
             changedCount += changedGroups[batch.getGroups()[i]] ? 1 : 0;
         }
         if (changedCount > 0) {
-            target.writeVarint(changedCount);
-            table.getKeys().writeKeys(target, keyIds, changedCount);
-            codec.writeGroups(target, groups, changedCount);
+            writeBlock(target, keyIds, groups, changedCount, /* atCut= */ true);
         }
+    }
+
+    private void writeHeader(ByteWriter target, long emittedIndex, int paneCount) {
+        target.writeByte(VERSION);
+        target.writeVarint(emittedIndex);
+        codec.writeHeader(target);
+        target.writeVarint(paneCount);
+    }
+
+    private void writeBlock(ByteWriter target, int[] keyIds, int[] groups, int groupCount, boolean atCut) {
+        target.writeVarint(groupCount);
+        table.getKeys().writeKeys(target, keyIds, groupCount);
+        codec.writeGroups(target, groups, groupCount, atCut);
     }
 
     private long restorePart(ByteSlice part, StatefulOperator.KeyFilter keyFilter, LongPredicate paneFilter) {

@@ -89,6 +89,11 @@ final class WindowPipeline implements StatefulOperator {
     }
 
     @Override
+    public KeyList listKeys() {
+        return merge.listKeys();
+    }
+
+    @Override
     public void writeDelta(ByteWriter target) {
         merge.writeDelta(target);
     }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
-/** Chooses the queries to suspend when the state of all tasks of a worker together would exhaust its heap. */
+/** Chooses the queries to suspend when the state of all tasks of a worker together would exhaust its memory and disk. */
 final class WorkerStateLimit {
     private WorkerStateLimit() {}
 
@@ -42,7 +42,7 @@ final class WorkerStateLimit {
             if (remainingBytes > limitBytes && runningIds.contains(share.getKey())) {
                 violations.put(
                         share.getKey(),
-                        "worker %s holds %d bytes of state, %d of them for this query, and its limit is %d bytes; add workers or heap"
+                        "worker %s holds %d bytes of state, %d of them for this query, and its heap and free disk space allow %d bytes; add disk space, workers or heap"
                                 .formatted(worker.id(), stateBytes, share.getValue(), limitBytes));
             }
             remainingBytes -= share.getValue();

@@ -11,6 +11,9 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.dataflow.graph.OperatorException;
+import io.bullpen.dataflow.memory.DiskAccount;
+import io.bullpen.dataflow.memory.MemoryAccount;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.task.PlanCache;
 import io.bullpen.dataflow.task.Task;
 import io.bullpen.dataflow.task.TaskHost;
@@ -261,9 +264,18 @@ public final class Worker implements AutoCloseable {
     private final class Host implements TaskHost {
         private final TaskSettings settings;
         private final PlanCache planCache = new PlanCache();
+        private final MemoryAccount memory;
+        private final DiskAccount disk;
 
         Host(TaskSettings settings) {
             this.settings = settings;
+            memory = new MemoryAccount(settings.maxMemoryBytes(), taskThreads.size());
+            disk = new DiskAccount(settings.spillDirectory(), taskThreads.size());
+        }
+
+        @Override
+        public PageStore openPageStore() {
+            return new PageStore(memory, disk);
         }
 
         @Override

@@ -41,10 +41,12 @@ abstract class ClusterFixture {
     }
 
     ClusterFixture(long taskHeapBytes) {
+        this(taskHeapBytes, Path.of(System.getProperty("java.io.tmpdir")));
+    }
+
+    ClusterFixture(long taskHeapBytes, Path spillDirectory) {
         cluster = new SimulatedCluster(
-                simulator,
-                TaskSettings.forHeap(taskHeapBytes, Path.of(System.getProperty("java.io.tmpdir")))
-                        .withIntervals(100, 1000));
+                simulator, TaskSettings.forHeap(taskHeapBytes, spillDirectory).withIntervals(100, 1000));
         log = cluster.getLog();
         client = log.connect(new SimulatedProcess(simulator));
     }

@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** Runs with a heap of 20 MiB per task, which allows 8 MiB of state and 1 MiB per step. */
+/** Runs with a heap of 20 MiB per task and no disk, which allows 8 MiB of state and 1 MiB per step. */
 class MemoryLimitTest extends ClusterFixture {
     MemoryLimitTest() {
-        super(20 << 20);
+        // A directory cannot be created below a regular file.
+        super(20 << 20, Path.of("pom.xml", "spill"));
     }
 
     @Test
@@ -25,7 +27,7 @@ class MemoryLimitTest extends ClusterFixture {
                         .map(QueryEntry::suspension)
                         .filter(Objects::nonNull))
                 .hasSizeBetween(1, 3)
-                .allMatch(reason -> reason.endsWith("add workers or heap"));
+                .allMatch(reason -> reason.endsWith("add disk space, workers or heap"));
         assertThat(getProgress("small").formatState()).isEqualTo("running");
 
         // Each state file has needed several transactions.

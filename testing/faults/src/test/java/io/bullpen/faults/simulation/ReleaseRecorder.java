@@ -73,6 +73,7 @@ final class ReleaseRecorder {
                         8 << 20,
                         64 << 20,
                         1 << 30,
+                        1 << 30,
                         1 << 20,
                         6,
                         3,

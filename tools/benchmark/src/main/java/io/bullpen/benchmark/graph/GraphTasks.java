@@ -1,6 +1,5 @@
 package io.bullpen.benchmark.graph;
 
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
@@ -58,9 +57,8 @@ final class GraphTasks {
         long byteCount = 0;
         for (TaskGraph graph : graphs) {
             for (int stage = 0; stage < graph.getStageCount(); stage++) {
-                byteCount += graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH).stream()
-                        .mapToLong(ByteSlice::length)
-                        .sum();
+                byteCount += graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH)
+                        .getLength();
             }
         }
         totals.addCpuTime("checkpoint", THREADS.getCurrentThreadCpuTime() - startNanos);

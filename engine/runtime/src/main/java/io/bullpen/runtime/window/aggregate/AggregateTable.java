@@ -120,10 +120,11 @@ public final class AggregateTable {
     }
 
     public long getRetainedBytes() {
-        return store.getRetainedBytes()
-                + accumulators.stream()
-                        .mapToLong(shared -> shared.accumulator().getRetainedBytes())
-                        .sum();
+        long byteCount = store.getRetainedBytes();
+        for (SharedAccumulator shared : accumulators) {
+            byteCount += shared.accumulator().getRetainedBytes();
+        }
+        return byteCount;
     }
 
     private Merger createMerger(Scope scope) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * groups: | for each state: byte count: varint | its partial columns, as by VectorCodec |
  * </pre>
  *
- * <p>FIRST_VALUE and LAST_VALUE omit their position. A snapshot is taken at a cut, so every row that a restored group
+ * <p>FIRST_VALUE and LAST_VALUE omit their position in a snapshot that is taken at a cut. Every row that a restored group
  * still receives is later than the value, and the start of the pane compares with it as the position would.
  */
 public final class GroupCodec {
@@ -44,12 +44,12 @@ public final class GroupCodec {
         target.writeBytes(header.getArray(), 0, header.getLength());
     }
 
-    /** Writes at most {@link Vector#BATCH_CAPACITY} groups. */
-    public void writeGroups(ByteWriter target, int[] groups, int groupCount) {
+    /** Writes at most {@link Vector#BATCH_CAPACITY} groups, with positions unless the snapshot is taken {@code atCut}. */
+    public void writeGroups(ByteWriter target, int[] groups, int groupCount, boolean atCut) {
         for (SharedAccumulator shared : accumulators) {
             buffer.setLength(0);
             shared.computePartials(groups, groupCount);
-            for (Vector partial : listStoredPartials(shared)) {
+            for (Vector partial : atCut ? listStoredPartials(shared) : List.of(shared.partials())) {
                 VectorCodec.writeRows(buffer, partial, groupCount);
             }
             target.writeSlice(buffer.toSlice());
@@ -101,7 +101,8 @@ public final class GroupCodec {
         if (shared.accumulator() instanceof FirstLastAccumulator) {
             FirstLastAccumulator.fillPositions(shared.partials(), rows.length, paneStart);
         }
-        for (Vector partial : listStoredPartials(shared)) {
+        for (int i = 0; source.getRemaining() > 0 && i < shared.partials().length; i++) {
+            Vector partial = shared.partials()[i];
             Vector written = new Vector(partial.getType());
             VectorCodec.readRows(source, written, writtenCount);
             partial.gather(written, rows, rows.length);

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +15,14 @@ final class GroupObjects<T> {
     private final List<@Nullable T> objects = new ArrayList<>();
     private final Supplier<T> factory;
     private final ToLongFunction<T> sizeEstimator;
+
+    /** The groups whose objects may have changed since they were measured, as a list and as a set. */
+    private final IntArrayList changedGroups = new IntArrayList();
+
+    private boolean[] changed = {};
+
+    /** The size of the objects of all other groups. */
+    private long measuredBytes;
 
     GroupObjects(Supplier<T> factory, ToLongFunction<T> sizeEstimator) {
         this.factory = factory;
@@ -32,6 +42,10 @@ final class GroupObjects<T> {
             }
             object = factory.get();
             objects.set(group, object);
+            changed = BooleanArrays.grow(changed, objects.size());
+            markChanged(group, null);
+        } else {
+            markChanged(group, object);
         }
         return object;
     }
@@ -39,7 +53,8 @@ final class GroupObjects<T> {
     void removeObjects(int[] groups, int groupCount) {
         for (int i = 0; i < groupCount && !objects.isEmpty(); i++) {
             if (groups[i] < objects.size()) {
-                objects.set(groups[i], null);
+                T removed = objects.set(groups[i], null);
+                measuredBytes -= changed[groups[i]] ? 0 : measureObject(removed);
             }
         }
     }
@@ -49,7 +64,24 @@ final class GroupObjects<T> {
     }
 
     long getRetainedBytes() {
-        return (long) objects.size() * Integer.BYTES
-                + streamObjects().mapToLong(sizeEstimator).sum();
+        for (int i = 0; i < changedGroups.size(); i++) {
+            int group = changedGroups.getInt(i);
+            changed[group] = false;
+            measuredBytes += measureObject(objects.get(group));
+        }
+        changedGroups.clear();
+        return (long) objects.size() * Integer.BYTES + measuredBytes;
+    }
+
+    private void markChanged(int group, @Nullable T previous) {
+        if (!changed[group]) {
+            changed[group] = true;
+            changedGroups.add(group);
+            measuredBytes -= measureObject(previous);
+        }
+    }
+
+    private long measureObject(@Nullable T object) {
+        return object == null ? 0 : sizeEstimator.applyAsLong(object);
     }
 }

@@ -1,0 +1,83 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.runtime.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the plan of a stateful operator says about its keys.
+ *
+ * @param sharedKeys the columns of the operator's shared key table; empty if it uses none
+ * @param window the windows at whose ends all keys have results, or null if only rows cause results
+ * @param retentionNanos how long after its last row a key's state matters
+ */
+record KeyedPlan(
+        List<Expression> keys,
+        List<NamedExpression> sharedKeys,
+        Routing placement,
+        @Nullable Window window,
+        long retentionNanos) {
+    /** An evicted key of an OVER operator is assumed to stay on disk as long as one of a window with this slide. */
+    private static final double FRAME_COLD_SECONDS = 10;
+
+    private static final double MAX_COLD_SECONDS = 60;
+
+    static KeyedPlan of(PhysicalNode node) {
+        return switch (node.operator()) {
+            case PhysicalOperator.WindowMerge merge ->
+                new KeyedPlan(
+                        merge.keys().stream().map(NamedExpression::expression).toList(),
+                        merge.keys(),
+                        merge.placement(),
+                        merge.window(),
+                        Long.MAX_VALUE);
+            case PhysicalOperator.Over over ->
+                new KeyedPlan(
+                        over.keys(),
+                        List.of(),
+                        over.placement(),
+                        null,
+                        over.calls().stream()
+                                .map(started -> started.call().frame())
+                                .mapToLong(
+                                        frame -> frame.unit() == Frame.Unit.RANGE ? frame.preceding() : Long.MAX_VALUE)
+                                .max()
+                                .orElseThrow());
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.Exchange _,
+                    PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ ->
+                throw new IllegalArgumentException("node " + node.id() + " has no state");
+        };
+    }
+
+    /** Returns true if a window ends during {@code step}. */
+    boolean endsWindow(Step step) {
+        return window != null
+                && countWindowEnds(window, step.start().timeNanos())
+                        != countWindowEnds(window, step.end().timeNanos());
+    }
+
+    /** Returns about how long an evicted key stays on disk, by which an eviction's benefit is weighted. */
+    double getColdSeconds() {
+        return window == null ? FRAME_COLD_SECONDS : Math.clamp(window.slideNanos() / 1e9, 1, MAX_COLD_SECONDS);
+    }
+
+    /** Counts the window ends up to {@code timeNanos}, from an arbitrary origin. */
+    private static long countWindowEnds(Window window, long timeNanos) {
+        long slideNanos = window.slideNanos();
+        long phaseNanos = Math.floorMod(
+                Math.floorMod(window.offsetNanos(), slideNanos) - slideNanos + window.sizeNanos() % slideNanos,
+                slideNanos);
+        return Math.floorDiv(timeNanos, slideNanos) - (Math.floorMod(timeNanos, slideNanos) < phaseNanos ? 1 : 0);
+    }
+}

@@ -1,0 +1,174 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.memory.PageList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the state of each node in what {@link StateFileWriter} wrote. It reads a snapshot or page only on request. */
+final class StateFileReader {
+    private static final int MAX_HEADER_BYTES = 1024;
+
+    private final PageList file;
+    private final Map<String, NodeState> previousStates;
+    private final Map<String, NodeState> states = new LinkedHashMap<>();
+    private long offset;
+
+    private record Extent(PageList file, long offset, int length) {
+        ByteSlice readBytes() {
+            return file.readBytes(offset, length);
+        }
+
+        void retain() {
+            file.forEachPage(offset, length, Page::retain);
+        }
+
+        void release() {
+            file.forEachPage(offset, length, Page::release);
+        }
+    }
+
+    /** {@code extent} is null if the page is only in a file that precedes those being read. */
+    private record StoredPage(@Nullable Extent extent, IntArrayList removedHashes) {}
+
+    /** The location of one node's state. It holds references to those parts of the files until they are read. */
+    static final class NodeState {
+        /** The latest snapshot and the later deltas. It stays empty until the first snapshot. */
+        private final List<Extent> chain = new ArrayList<>();
+
+        private final Map<Integer, StoredPage> pagesByNumber = new LinkedHashMap<>();
+
+        /** Returns a list that reads an element each time that it is accessed. */
+        List<ByteSlice> listChain() {
+            return new AbstractList<>() {
+                @Override
+                public ByteSlice get(int index) {
+                    return chain.get(index).readBytes();
+                }
+
+                @Override
+                public int size() {
+                    return chain.size();
+                }
+            };
+        }
+
+        long getLargestPartBytes() {
+            return chain.stream().mapToLong(Extent::length).max().orElseThrow();
+        }
+
+        /** Releases the chain, and then each page after passing it and the hashes of its removed keys to {@code consumer}. */
+        void drainPages(BiConsumer<ByteSlice, int[]> consumer) {
+            chain.forEach(Extent::release);
+            for (StoredPage page : pagesByNumber.values()) {
+                Extent extent = Objects.requireNonNull(page.extent());
+                ByteSlice snapshot = extent.readBytes();
+                extent.release();
+                consumer.accept(snapshot, page.removedHashes().toIntArray());
+            }
+        }
+
+        void retain() {
+            streamExtents().forEach(Extent::retain);
+        }
+
+        void release() {
+            streamExtents().forEach(Extent::release);
+        }
+
+        private Stream<Extent> streamExtents() {
+            return Stream.concat(
+                    chain.stream(), pagesByNumber.values().stream().flatMap(page -> Stream.ofNullable(page.extent())));
+        }
+
+        boolean isComplete() {
+            return !chain.isEmpty() && pagesByNumber.values().stream().allMatch(page -> page.extent() != null);
+        }
+    }
+
+    private StateFileReader(PageList file, Map<String, NodeState> previousStates) {
+        this.file = file;
+        this.previousStates = previousStates;
+    }
+
+    /** Returns the state of each node in {@code file}, by node ID, given those in the same task's previous file. */
+    static Map<String, NodeState> readFile(PageList file, Map<String, NodeState> previousStates) {
+        return new StateFileReader(file, previousStates).readSections();
+    }
+
+    private Map<String, NodeState> readSections() {
+        while (offset < file.getLength()) {
+            checkVersion(readHeader(ByteReader::readVarint));
+            for (int remainingCount = readHeader(ByteReader::readVarintAsInt); remainingCount > 0; remainingCount--) {
+                readEntry();
+            }
+        }
+        return states;
+    }
+
+    private void readEntry() {
+        String nodeId = readHeader(ByteReader::readString);
+        int kind = readHeader(ByteReader::readByte);
+        Extent content = skipExtent(readHeader(ByteReader::readInt));
+        NodeState previous = previousStates.getOrDefault(nodeId, new NodeState());
+        NodeState state = states.computeIfAbsent(nodeId, _ -> new NodeState());
+        if (kind == StateFileWriter.DIRECTORY) {
+            readDirectory(new ByteReader(content.readBytes()), previous, state);
+        } else if (kind == StateFileWriter.SNAPSHOT) {
+            state.chain.add(content);
+        } else if (!previous.chain.isEmpty()) {
+            state.chain.addAll(previous.chain);
+            state.chain.add(content);
+        }
+    }
+
+    private void readDirectory(ByteReader directory, NodeState previous, NodeState state) {
+        while (directory.getRemaining() > 0) {
+            int number = directory.readVarintAsInt();
+            int length = directory.readVarintAsInt();
+            int[] removedHashes = new int[directory.readVarintAsInt()];
+            Arrays.setAll(removedHashes, _ -> directory.readInt());
+            StoredPage earlier = previous.pagesByNumber.get(number);
+            Extent earlierExtent = earlier == null ? null : earlier.extent();
+            state.pagesByNumber.put(
+                    number,
+                    new StoredPage(length > 0 ? skipExtent(length) : earlierExtent, IntArrayList.wrap(removedHashes)));
+        }
+    }
+
+    private <T> T readHeader(Function<ByteReader, T> fieldReader) {
+        ByteSlice bytes = file.readBytes(offset, MAX_HEADER_BYTES);
+        ByteReader source = new ByteReader(bytes);
+        T field = fieldReader.apply(source);
+        offset += bytes.length() - source.getRemaining();
+        return field;
+    }
+
+    private Extent skipExtent(int length) {
+        offset += length;
+        return new Extent(file, offset - length, length);
+    }
+
+    private static void checkVersion(long version) {
+        if (version < 1 || version > StateFileWriter.VERSION) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "state file has version %d, but this release reads versions 1 to %d; run the release that wrote it"
+                            .formatted(version, StateFileWriter.VERSION));
+        }
+    }
+}

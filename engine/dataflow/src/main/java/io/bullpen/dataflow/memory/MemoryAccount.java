@@ -1,0 +1,67 @@
+package io.bullpen.dataflow.memory;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The memory that all tasks of a worker share. Any thread may call it. */
+public final class MemoryAccount {
+    /** A task tells the others about its changes once they reach this fraction of its thread's share. */
+    private static final int PUBLICATION_DIVISOR = 256;
+
+    private final long threadShareBytes;
+    private final long limitBytes;
+    private final AtomicLong publishedTotalBytes = new AtomicLong();
+    private final AtomicInteger reservationCount = new AtomicInteger();
+
+    public MemoryAccount(long threadShareBytes, int threadCount) {
+        this.threadShareBytes = threadShareBytes;
+        limitBytes = threadShareBytes * threadCount;
+    }
+
+    public Reservation openReservation() {
+        reservationCount.incrementAndGet();
+        return new Reservation();
+    }
+
+    /** What one task has reserved. Only that task's thread calls it. */
+    public final class Reservation implements AutoCloseable {
+        private long reservedBytes;
+        private long publishedBytes;
+
+        private Reservation() {}
+
+        /** Returns the limit divided by the worker's threads. A task may exceed it while the others use less. */
+        public long getThreadShareBytes() {
+            return threadShareBytes;
+        }
+
+        public long getReservedBytes() {
+            return reservedBytes;
+        }
+
+        /** Returns what no task has reserved, which is negative while the account is overdrawn. */
+        public long getFreeBytes() {
+            return limitBytes - (publishedTotalBytes.get() - publishedBytes + reservedBytes);
+        }
+
+        /** Returns true if the account is over its limit and this task, which has more than an equal share, must free memory. */
+        public boolean isOverdrawn() {
+            return getFreeBytes() < 0 && reservedBytes > limitBytes / reservationCount.get();
+        }
+
+        /** Reserves {@code byteCount} more bytes, or releases some if it is negative. */
+        public void addBytes(long byteCount) {
+            reservedBytes += byteCount;
+            if (Math.abs(reservedBytes - publishedBytes) > threadShareBytes / PUBLICATION_DIVISOR) {
+                publishedTotalBytes.addAndGet(reservedBytes - publishedBytes);
+                publishedBytes = reservedBytes;
+            }
+        }
+
+        @Override
+        public void close() {
+            publishedTotalBytes.addAndGet(-publishedBytes);
+            reservationCount.decrementAndGet();
+        }
+    }
+}

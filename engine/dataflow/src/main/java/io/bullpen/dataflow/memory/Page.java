@@ -1,0 +1,75 @@
+package io.bullpen.dataflow.memory;
+
+import io.bullpen.data.ByteSlice;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable bytes in memory or on disk. They are freed when the last reference is released, or with their store. */
+public abstract class Page {
+    private final int length;
+    private int referenceCount = 1;
+
+    Page(int length) {
+        this.length = length;
+    }
+
+    /** Returns a page for {@code bytes} that belongs to no account. */
+    public static Page of(ByteSlice bytes) {
+        return new MemoryPage(bytes, () -> {});
+    }
+
+    public final int getLength() {
+        return length;
+    }
+
+    /** Returns the contents, which the caller must not change. */
+    public final ByteSlice readBytes() {
+        return readBytes(0, length);
+    }
+
+    /** Returns the contents, and releases the caller's reference. */
+    public final ByteSlice takeBytes() {
+        ByteSlice bytes = readBytes();
+        release();
+        return bytes;
+    }
+
+    /** Adds a reference, and returns this page. */
+    public final Page retain() {
+        referenceCount++;
+        return this;
+    }
+
+    public final void release() {
+        if (--referenceCount == 0) {
+            freeBytes();
+        }
+    }
+
+    abstract ByteSlice readBytes(int start, int byteCount);
+
+    abstract void freeBytes();
+
+    static final class MemoryPage extends Page {
+        private final Runnable freeListener;
+        private @Nullable ByteSlice bytes;
+
+        MemoryPage(ByteSlice bytes, Runnable freeListener) {
+            super(bytes.length());
+            this.bytes = bytes;
+            this.freeListener = freeListener;
+        }
+
+        @Override
+        ByteSlice readBytes(int start, int byteCount) {
+            Objects.requireNonNull(bytes, "the page has been released");
+            return new ByteSlice(bytes.array(), bytes.offset() + start, byteCount);
+        }
+
+        @Override
+        void freeBytes() {
+            bytes = null;
+            freeListener.run();
+        }
+    }
+}
