@@ -121,6 +121,7 @@ Seven kills of the whole cluster have passed since. That alone is weak evidence,
 ## Open
 
 - Stock Kafka still has both defects, and a coordinator that fails right after taking over can still cause the first.
+  Recovery has since learned to [repair both](kafka-safety.md).
 - Adding a worker whose JVM is new can delay results by more than 2 s. The audit counts that as part of the fault, unless
   the worker was excluded for longer than its restart took.
 - A restart of all nodes takes about 30 s on 8 cores: 14 s for the brokers, 7 s more for the coordinators, and 3 s for the

@@ -54,6 +54,19 @@ ordinary abort, so it marks itself with a transaction timeout of 59,999 ms, the 
 
 One race remains: a timeout that aborts the transaction completely between the fencer's two requests, a few milliseconds apart.
 
+## An omitted marker
+
+This looked like a mere stall at first, but it loses rows in two ways. The producer's next marker ends the hanging transaction
+too, even if that is an abort, and Kafka's own tool can only abort it. The defect is absent from the sources of 3.9.1 and 4.0.0.
+
+No client may write markers, but an empty transaction of the same producer makes the coordinator write them. So a writer
+that has lost a connection commits one on its previous partitions, and the fencer commits or aborts one where a fenced
+producer still has an open transaction. A first version repeated the markers after any retry. Slow markers count as
+retries, so on a loaded cluster it could have looped without writing; that was found by reading.
+
+`DescribeProducers` on every partition would return each generation of the last day. The fencer therefore first compares
+the last stable offsets with the high watermarks, and describes only the partitions in which they differ.
+
 ## Topic settings
 
 No request returns a cluster's defaults to a principal without cluster permissions, but `CreateTopics` with `validateOnly`

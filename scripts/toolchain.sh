@@ -106,7 +106,15 @@ run_bullpen() {
     [[ ! $command =~ ^(worker|broker)$ ]] || option_files+=("@$options_directory/collector.options")
     # The JVM decodes arguments and file names in the encoding of the locale, which no Java option overrides.
     export LC_ALL=C.UTF-8
+    local class_path="$library_directory/*" plugin_directory=${BULLPEN_PLUGIN_DIRECTORY:-$BULLPEN_HOME/plugins}
+    if [[ -d $plugin_directory ]]; then
+        # Plug-ins come last, so that the libraries which they bundle do not replace Bullpen's.
+        class_path+=":$(readlink -f "$plugin_directory")/*"
+    elif [[ -n ${BULLPEN_PLUGIN_DIRECTORY:-} ]]; then
+        echo "bullpen: BULLPEN_PLUGIN_DIRECTORY is $plugin_directory, which is not a directory" >&2
+        exit 1
+    fi
     # shellcheck disable=SC2046,SC2086 # The options are lists of words.
     exec "$JAVA_HOME/bin/java" "${option_files[@]}" $(list_heap_options "$command") ${BULLPEN_JAVA_OPTIONS:-} \
-        -Dbullpen.home="$BULLPEN_HOME" --class-path "$library_directory/*" io.bullpen.cli.BullpenCommand "$@"
+        -Dbullpen.home="$BULLPEN_HOME" --class-path "$class_path" io.bullpen.cli.BullpenCommand "$@"
 }

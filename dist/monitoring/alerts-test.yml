@@ -60,6 +60,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'bullpen_side_output_offsets{topic="bullpen.errors"}', values: 20000000+0x15 }
+      - { series: 'bullpen_side_output_offsets{topic="bullpen.late.trades"}', values: 0+1000x15 }
+    alert_rule_test:
+      - alertname: BullpenSideOutputLarge
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, topic: bullpen.errors }
+            exp_annotations:
+              summary: Topic bullpen.errors retains more than ten million offsets.
+
+  - interval: 1m
+    input_series:
       - { series: 'bullpen_source_start_offset{table="trades"}', values: 0+10x15 }
       - { series: 'bullpen_source_needed_offset{table="trades"}', values: 200+0x15 }
       - { series: 'bullpen_source_end_offset{table="trades"}', values: 1000+10x15 }

@@ -112,6 +112,14 @@ groups:
         annotations:
           summary: A recovery would need the oldest quarter of the retained records of {{ $labels.table }}.
 
+      - alert: BullpenSideOutputLarge
+        expr: bullpen_side_output_offsets > 1e7
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Topic {{ $labels.topic }} retains more than ten million offsets.
+
       - alert: BullpenDataflowDown
         expr: bullpen_dataflow_running == 0 unless on (job) ALERTS{alertname="BullpenKafkaUnreachable"}
         for: 1m

@@ -16,7 +16,7 @@ public final class ClientProperties {
 
     private static final Pattern CONNECTION_PROPERTY = Pattern.compile(
             "(ssl|sasl|socket|metadata|metrics?|reconnect|retry)\\..+|config\\.providers.*|security\\.(protocol|providers)"
-                    + "|bootstrap\\.servers|client\\.(id|dns\\.lookup)|(request|default\\.api)\\.timeout\\.ms|retries"
+                    + "|bootstrap\\.servers|client\\.(id|rack|dns\\.lookup)|(request|default\\.api)\\.timeout\\.ms|retries"
                     + "|connections\\.max\\.idle\\.ms|(send|receive)\\.buffer\\.bytes|compression\\.type");
 
     private ClientProperties() {}

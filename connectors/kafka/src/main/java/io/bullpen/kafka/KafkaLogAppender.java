@@ -53,7 +53,10 @@ final class KafkaLogAppender extends BatchProducer implements LogAppender {
     /** Runs on the session's thread. */
     KafkaLogAppender(BrokerSession session, BatchEncoder encoder) {
         super(session, encoder);
-        sender = new BatchSender(session, new TransactionCoordinatorClient(session, null).initializeProducer());
+        sender = new BatchSender(
+                session,
+                new TransactionCoordinatorClient(session, null).initializeProducer(),
+                encoder::limitBatchBytes);
     }
 
     @Override

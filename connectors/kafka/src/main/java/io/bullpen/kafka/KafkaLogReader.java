@@ -29,10 +29,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -51,9 +53,8 @@ final class KafkaLogReader implements LogReader {
     private final FetchClient client;
     private final BatchDecompressor decompressor = new BatchDecompressor();
     private final Map<PartitionId, ReadPosition> positions = new HashMap<>();
-
-    /** A broker returns a batch above the limit only for the first partition with records, which starves the others. */
-    private final Map<LogPartition, Integer> raisedByteLimits = new HashMap<>();
+    private final FetchLimits limits = new FetchLimits();
+    private final ReadReplicas replicas;
 
     /**
      * How long each of several brokers may wait. One without records delays the records of the others, so this is zero
@@ -64,7 +65,8 @@ final class KafkaLogReader implements LogReader {
     private final Timer leaderCheckTimer = MonotonicTime.INSTANCE.timer(LEADER_CHECK_MILLIS);
     private final Set<Node> brokersWithRecords = new HashSet<>();
 
-    KafkaLogReader(BrokerSession session, ReceiveArena arena) {
+    KafkaLogReader(BrokerSession session, ReceiveArena arena, ReadReplicas replicas) {
+        this.replicas = replicas;
         this.session = session;
         this.arena = arena;
         client = new FetchClient(session);
@@ -74,6 +76,11 @@ final class KafkaLogReader implements LogReader {
     public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
         List<PartitionFetch> fetches = List.copyOf(requests);
         return session.submitOperation("fetch records", () -> awaitRecords(fetches, maxWaitMillis));
+    }
+
+    @Override
+    public boolean isThrottled() {
+        return session.getClient().getThrottle().isThrottled();
     }
 
     @Override
@@ -101,20 +108,55 @@ final class KafkaLogReader implements LogReader {
     }
 
     private List<FetchedRecords> fetchOnce(List<PartitionFetch> fetches, int maxWaitMillis) {
-        arena.releaseAll();
-        loadLeaders(fetches);
-        Map<Node, FetchRequestData> requests = new LinkedHashMap<>();
-        for (PartitionFetch fetch : fetches) {
-            PartitionLeader leader = findLeader(fetch);
-            addPartition(requests.computeIfAbsent(leader.broker(), _ -> new FetchRequestData()), fetch, leader);
+        try {
+            loadLeaders(fetches);
+            Map<PartitionId, PartitionData> responses = sendRequests(fetches, maxWaitMillis);
+            Map<PartitionId, PartitionData> answers =
+                    tryFollowReferrals(fetches, responses) ? sendRequests(fetches, maxWaitMillis) : responses;
+            return fetches.stream().map(fetch -> readPartition(fetch, answers)).toList();
+        } catch (RetriableException e) {
+            replicas.onFailure();
+            throw e;
         }
-        int waitMillis = Math.min(maxWaitMillis, requests.size() == 1 ? MAX_WAIT_MILLIS : sharedWaitMillis);
-        requests.values()
-                .forEach(request -> request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
-                        .setMinBytes(1)
-                        .setMaxWaitMs(waitMillis));
-        Map<PartitionId, PartitionData> responses = client.fetchPartitions(requests);
-        return fetches.stream().map(fetch -> readPartition(fetch, responses)).toList();
+    }
+
+    private Map<PartitionId, PartitionData> sendRequests(List<PartitionFetch> fetches, int maxWaitMillis) {
+        arena.releaseAll();
+        String rack = replicas.chooseRack(fetches);
+        Map<Node, List<PartitionFetch>> fetchesByBroker = limits.sortFetches(fetches).stream()
+                .collect(Collectors.groupingBy(fetch -> replicas.findFollower(fetch.partition())
+                        .orElse(findLeader(fetch).broker())));
+        int waitMillis = Math.min(maxWaitMillis, fetchesByBroker.size() == 1 ? MAX_WAIT_MILLIS : sharedWaitMillis);
+        Map<Node, FetchRequestData> requests = new LinkedHashMap<>();
+        fetchesByBroker.forEach((broker, group) -> {
+            FetchRequestData request = new FetchRequestData()
+                    .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                    .setRackId(rack)
+                    .setMinBytes(1)
+                    .setMaxBytes(FetchLimits.computeResponseBytes(group))
+                    .setMaxWaitMs(waitMillis);
+            group.forEach(fetch -> addPartition(request, fetch, findLeader(fetch)));
+            requests.put(broker, request);
+        });
+        return client.fetchPartitions(requests);
+    }
+
+    /** Returns true if a leader has named a follower instead of returning records. */
+    private boolean tryFollowReferrals(List<PartitionFetch> fetches, Map<PartitionId, PartitionData> responses) {
+        boolean referred = false;
+        for (PartitionFetch fetch : fetches) {
+            PartitionData response = responses.get(findPartitionId(fetch));
+            if (response != null && FetchResponse.isPreferredReplica(response)) {
+                replicas.setFollower(
+                        fetch.partition(), session.getMetadata().getBroker(response.preferredReadReplica()));
+                referred = true;
+            }
+        }
+        return referred;
+    }
+
+    private PartitionId findPartitionId(PartitionFetch fetch) {
+        return new PartitionId(findLeader(fetch).topicId(), fetch.partition().index());
     }
 
     /** A deposed leader looks like an idle one, so a leader that returns no records is confirmed periodically. */
@@ -130,6 +172,7 @@ final class KafkaLogReader implements LogReader {
                 session.getMetadata().tryConfirmLeaders(partitions);
             }
             brokersWithRecords.clear();
+            replicas.clearFollowers();
             leaderCheckTimer.updateAndReset(LEADER_CHECK_MILLIS);
         }
     }
@@ -154,9 +197,8 @@ final class KafkaLogReader implements LogReader {
     private void addPartition(FetchRequestData request, PartitionFetch fetch, PartitionLeader leader) {
         FetchPartition partition = FetchClient.addPartition(request, fetch.partition(), leader)
                 .setFetchOffset(fetch.offset())
-                .setPartitionMaxBytes(getByteLimit(fetch));
-        ReadPosition position = positions.get(
-                new PartitionId(leader.topicId(), fetch.partition().index()));
+                .setPartitionMaxBytes(limits.getPartitionBytes(fetch));
+        ReadPosition position = positions.get(findPartitionId(fetch));
         // With the epoch, the broker detects that the log below the offset was replaced.
         partition.setLastFetchedEpoch(
                 position != null && position.offset() == fetch.offset()
@@ -164,14 +206,8 @@ final class KafkaLogReader implements LogReader {
                         : fetch.lastLeaderEpoch());
     }
 
-    private int getByteLimit(PartitionFetch fetch) {
-        return Math.max(fetch.maxBytes(), raisedByteLimits.getOrDefault(fetch.partition(), 0));
-    }
-
     private FetchedRecords readPartition(PartitionFetch fetch, Map<PartitionId, PartitionData> responses) {
-        PartitionId id = new PartitionId(
-                session.getMetadata().getLeader(fetch.partition()).topicId(),
-                fetch.partition().index());
+        PartitionId id = findPartitionId(fetch);
         PartitionData response = Objects.requireNonNull(responses.get(id), "the fetch response omits a partition");
         checkResponse(fetch, response);
         CommittedBatches committed = CommittedBatches.parseResponse(response, fetch.offset());
@@ -179,18 +215,16 @@ final class KafkaLogReader implements LogReader {
             checkNotCompacted(fetch);
         }
         if (committed.nextOffset() > fetch.offset()) {
+            limits.onRecords(fetch, committed.batches().size());
             brokersWithRecords.add(findLeader(fetch).broker());
             positions.put(id, new ReadPosition(committed.nextOffset(), committed.lastLeaderEpoch()));
         } else if (response.lastStableOffset() > fetch.offset()) {
-            raisedByteLimits.put(fetch.partition(), Math.clamp(2L * getByteLimit(fetch), 1, Integer.MAX_VALUE));
-        }
-        if (committed.batches().size() > 2) {
-            raisedByteLimits.remove(fetch.partition());
+            limits.onOmission(fetch);
         }
         return new FetchedRecords(
                 new BatchCursor(committed.batches(), fetch.offset(), decompressor),
                 committed.nextOffset(),
-                response.highWatermark(),
+                Math.max(response.highWatermark(), fetch.offset()),
                 committed.lastLeaderEpoch());
     }
 
@@ -214,10 +248,11 @@ final class KafkaLogReader implements LogReader {
         Errors error = Errors.forCode(response.errorCode());
         if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(response)) {
             PartitionLeader leader = findLeader(fetch);
-            if (!session.getMetadata().tryConfirmLeaders(List.of(fetch.partition()))
+            if (replicas.findFollower(fetch.partition()).isPresent()
+                    || !session.getMetadata().tryConfirmLeaders(List.of(fetch.partition()))
                     || findLeader(fetch).epoch() != leader.epoch()) {
                 throw new NotLeaderOrFollowerException(
-                        describeFetch(fetch) + " is unknown to a broker that may no longer lead");
+                        describeFetch(fetch) + " is unknown to a broker that may not be the leader");
             }
             throw new LogException(
                     Reason.DATA_MISSING,

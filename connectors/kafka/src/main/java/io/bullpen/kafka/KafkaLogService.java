@@ -14,9 +14,9 @@ import io.bullpen.environment.log.RoutingLogService;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
-import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.BrokerHealth;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.ClientDefaults;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.ReceiveArena;
 import io.bullpen.kafka.client.RetryPolicy;
@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -55,6 +56,7 @@ import org.apache.kafka.common.config.provider.EnvVarConfigProvider;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link LogService} of a Kafka cluster. */
 public final class KafkaLogService implements LogService {
@@ -92,24 +94,18 @@ public final class KafkaLogService implements LogService {
     private final TopicCreator topicCreator;
 
     /**
-     * Connects on first use. {@code clientProperties} holds Kafka's standard security settings, and {@code
+     * Connects on first use. {@code clientProperties} holds Kafka's standard security and connection settings, {@code client.rack}, and {@code
      * compression.type}: {@code lz4}, the default, or {@code none}.
      */
     public KafkaLogService(String bootstrapServers, Map<String, String> clientProperties) {
-        this(bootstrapServers, clientProperties, RetryPolicy.DEFAULT);
+        this(bootstrapServers, clientProperties, /* retryPolicy= */ null);
     }
 
-    KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, RetryPolicy retryPolicy) {
+    KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, @Nullable RetryPolicy retryPolicy) {
         this.bootstrapServers = bootstrapServers;
-        this.retryPolicy = retryPolicy;
         compression = parseCompression(clientProperties.getOrDefault(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4"));
-        Map<String, Object> properties = new HashMap<>(clientProperties);
+        Map<String, Object> properties = ClientDefaults.addDefaults(bootstrapServers, clientProperties);
         properties.remove(ProducerConfig.COMPRESSION_TYPE_CONFIG);
-        properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
-        properties.putIfAbsent(AdminClientConfig.CLIENT_ID_CONFIG, "bullpen");
-        properties.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, BrokerClient.REQUEST_TIMEOUT_MILLIS);
-        properties.putIfAbsent(AdminClientConfig.RETRY_BACKOFF_MS_CONFIG, 20);
-        properties.putIfAbsent(AdminClientConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
         try {
             configuration = new AdminClientConfig(properties);
             admin = Admin.create(properties);
@@ -120,6 +116,7 @@ public final class KafkaLogService implements LogService {
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
                     e);
         }
+        this.retryPolicy = Objects.requireNonNullElse(retryPolicy, RetryPolicy.forConfiguration(configuration));
         health = new BrokerHealth(configuration);
         topicCreator = new TopicCreator(openSession(MemoryPool.NONE));
     }
@@ -170,11 +167,15 @@ public final class KafkaLogService implements LogService {
      */
     public CompletableFuture<Void> correctTopics(
             String prefix, Function<String, Map<String, String>> requiredSettings) {
-        return callOnIdleSession("correct the topics", _ -> {
-                    new TopicCorrector(admin, prefix, requiredSettings).correctTopics();
-                    return prefix;
-                })
-                .thenAccept(_ -> {});
+        return CompletableFuture.runAsync(
+                () -> new TopicCorrector(admin, topic -> topic.startsWith(prefix)).correctTopics(requiredSettings),
+                Thread::startVirtualThread);
+    }
+
+    /** Completes when each topic that {@code topicFilter} accepts has {@code settings}. */
+    public CompletableFuture<Void> configureTopics(Predicate<String> topicFilter, Map<String, String> settings) {
+        return CompletableFuture.runAsync(
+                () -> new TopicCorrector(admin, topicFilter).applySettings(settings), Thread::startVirtualThread);
     }
 
     @Override
@@ -193,6 +194,12 @@ public final class KafkaLogService implements LogService {
     public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
         return callOnIdleSession(
                 "describe topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).describeTopic());
+    }
+
+    @Override
+    public CompletableFuture<Optional<TopicDescription>> awaitTopic(String topic) {
+        return callOnIdleSession(
+                "describe topic \"%s\"".formatted(topic), session -> new TopicClient(session, topic).awaitTopic());
     }
 
     @Override
@@ -247,7 +254,7 @@ public final class KafkaLogService implements LogService {
     @Override
     public LogReader openReader() {
         ReceiveArena arena = new ReceiveArena();
-        return new KafkaLogReader(openSession(arena), arena);
+        return new KafkaLogReader(openSession(arena), arena, new ReadReplicas(configuration.originals()));
     }
 
     @Override

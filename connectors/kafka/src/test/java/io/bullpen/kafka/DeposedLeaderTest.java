@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -36,6 +37,7 @@ class DeposedLeaderTest {
     private volatile Errors outdatedFetchError = Errors.NONE;
     private volatile Duration outdatedFetchDelay = Duration.ZERO;
     private volatile boolean outdatedBrokerRemoved;
+    private volatile boolean outdatedBrokerLacksTopic;
 
     DeposedLeaderTest() throws IOException {
         for (int leaderId : List.of(0, 1, 1)) {
@@ -59,6 +61,20 @@ class DeposedLeaderTest {
         assertThat(log.listOffsets(PARTITION.topic()).join())
                 .extracting(OffsetRange::end)
                 .containsExactly(CURRENT_END);
+    }
+
+    @Test
+    void listsOffsetsOfATopicThatOneBrokerDoesNotKnowYet() {
+        outdatedBrokerLacksTopic = true;
+
+        assertThat(log.listOffsets(PARTITION.topic()).join()).hasSize(1);
+    }
+
+    @Test
+    void describesATopicThatOneBrokerDoesNotKnowYet() {
+        outdatedBrokerLacksTopic = true;
+
+        assertThat(log.awaitTopic(PARTITION.topic()).join()).isPresent();
     }
 
     @Test
@@ -112,6 +128,9 @@ class DeposedLeaderTest {
         long end = leaderId == 0 ? OUTDATED_END : CURRENT_END;
         return switch (request) {
             case METADATA -> buildMetadata(leaderId);
+            case DESCRIBE_CONFIGS ->
+                new DescribeConfigsResponseData()
+                        .setResults(List.of(new DescribeConfigsResponseData.DescribeConfigsResult()));
             case LIST_OFFSETS -> {
                 var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(PARTITION.topic());
                 topic.partitions().add(new ListOffsetsResponseData.ListOffsetsPartitionResponse().setOffset(end));
@@ -148,6 +167,11 @@ class DeposedLeaderTest {
                         .setLeaderId(leaderId)
                         .setLeaderEpoch(leaderId)
                         .setReplicaNodes(List.of(0, 1, 2)));
+        if (outdatedBrokerLacksTopic && leaderId == 0) {
+            topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
+                    .partitions()
+                    .clear();
+        }
         metadata.topics().add(topic);
         return metadata;
     }

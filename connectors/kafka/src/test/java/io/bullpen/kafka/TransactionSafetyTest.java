@@ -45,10 +45,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends a real broker the markers that a faulty transaction coordinator would, with each version of the protocol. */
-@Timeout(180)
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass
 @ValueSource(shorts = {1, 2})
 class TransactionSafetyTest {
@@ -59,6 +60,7 @@ class TransactionSafetyTest {
     private final List<LogPartition> partitions = cluster.createPartitions(name, 2);
     private final BrokerSession session = cluster.openSession();
     private final TransactionCoordinatorClient coordinator = new TransactionCoordinatorClient(session, name);
+    private final BatchEncoder encoder = new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20);
     private ProducerIdentity producer = coordinator.initializeProducer();
 
     TransactionSafetyTest(short transactionVersion) {
@@ -67,7 +69,9 @@ class TransactionSafetyTest {
 
     @BeforeParameterizedClassInvocation
     static void startCluster(short transactionVersion, @TempDir Path directory) throws Exception {
-        cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1));
+        cluster = new TestCluster(List.of(BrokerSettings.forLoopback(directory, 1)
+                .getFirst()
+                .withProperties(Map.of("transaction.partition.verification.enable", "false"))));
         try (var admin = cluster.openAdmin()) {
             var update = new FeatureUpdate(transactionVersion, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
             admin.updateFeatures(Map.of("transaction.version", update), new UpdateFeaturesOptions())
@@ -167,6 +171,42 @@ class TransactionSafetyTest {
         assertValues("first");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesTheOmittedMarkerOfAFencedWriter(boolean committed) {
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("first"))));
+        writeWithoutMarker(partitions.getLast(), "first");
+        if (committed) {
+            coordinator.commitTransaction(producer);
+        }
+        fenceWriter();
+        assertValues(committed ? new String[] {"first"} : new String[0]);
+    }
+
+    @Test
+    void commitsAHangingTransactionThatPrecedesTheAbortedOne() {
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("first"))));
+        writeWithoutMarker(partitions.getLast(), "first");
+        producer = coordinator.prepareNextTransaction(coordinator.commitTransaction(producer));
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("aborted"))));
+        fenceWriter();
+        assertValues("first");
+    }
+
+    @Test
+    void repeatsItsLastMarkersAfterABrokerFailure() {
+        LogWriter writer = cluster.log.openWriter(name).join();
+        writer.commit(List.of(encodeValues(partitions.getFirst(), List.of("first"))))
+                .join();
+        cluster.readValues(partitions.getFirst());
+        cluster.stopBroker(0);
+        cluster.startBroker(0);
+
+        writer.commitMarker(partitions.getLast()).join();
+
+        assertThat(cluster.log.listOffsets(name).join().getFirst().end()).isGreaterThan(2);
+    }
+
     @Test
     void changesItsProducerIdWithoutATransactionInTheLastEpochs() {
         Node broker = session.getMetadata().getAnyBroker();
@@ -226,10 +266,15 @@ class TransactionSafetyTest {
                 producer, rounds[0].stream().map(RecordChunk::partition).toList());
         BatchSender sender = new BatchSender(session, producer);
         for (List<RecordChunk> chunks : rounds) {
-            sender.sendBatches(new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20)
-                    .encodeChunks(chunks)
-                    .getBatches());
+            sender.sendBatches(encoder.encodeChunks(chunks).getBatches());
         }
+    }
+
+    /** The coordinator omits the marker, because it does not know that the transaction includes {@code partition}. */
+    private void writeWithoutMarker(LogPartition partition, String value) {
+        new BatchSender(session, new ProducerIdentity(name, producer.id(), producer.epoch(), true))
+                .sendBatches(encoder.encodeChunks(List.of(encodeValues(partition, List.of(value))))
+                        .getBatches());
     }
 
     /** Leaves the coordinator in the same state as a transaction timeout does. */

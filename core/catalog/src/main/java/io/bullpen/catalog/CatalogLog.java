@@ -7,6 +7,7 @@ import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.PartitionScanner;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ public final class CatalogLog {
     private long appliedOffset;
 
     private volatile long lastFetchMillis;
+    private volatile BooleanSupplier isThrottled = () -> false;
 
     /** The changes that produce catalog version {@code version}. */
     public record Transaction(
@@ -70,9 +73,19 @@ public final class CatalogLog {
                 .thenCompose(offsets -> replayRange(log, partition, offsets.getFirst(), versionVisitor));
     }
 
+    /** Fences the current writer of the catalog, completes what it has left unfinished, and returns its successor. */
+    public static CompletableFuture<LogWriter> openWriter(LogService log, Namespace namespace) {
+        String writerId = namespace.getCatalogWriterId();
+        List<String> topics = List.of(
+                namespace.getCatalogPartition().topic(),
+                namespace.getPositionPartition().topic());
+        return log.fenceWriters(List.of(writerId), topics).thenCompose(_ -> log.openWriter(writerId));
+    }
+
     public void start() {
         LogReader reader = log.openReader();
         scope.addCloseAction(reader::close);
+        isThrottled = reader::isThrottled;
         lastFetchMillis = scope.getElapsedMillis();
         fetchRecords(reader);
     }
@@ -82,9 +95,14 @@ public final class CatalogLog {
         return scope.getElapsedMillis() - lastFetchMillis < FETCH_WAIT_MILLIS * 3 / 2;
     }
 
-    /** Returns the time since a fetch last succeeded, which is at most about a second while the log answers. */
+    /** Returns the time since a fetch last succeeded, or 0 during a quota's delay. It is at most about a second while the log answers. */
     public long getSilenceMillis() {
-        return scope.getElapsedMillis() - lastFetchMillis;
+        return isThrottled() ? 0 : scope.getElapsedMillis() - lastFetchMillis;
+    }
+
+    /** Returns true if the log answers, but a quota delays the fetches. */
+    public boolean isThrottled() {
+        return isThrottled.getAsBoolean();
     }
 
     public Catalog getCatalog() {

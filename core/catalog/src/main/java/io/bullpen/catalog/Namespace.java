@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.environment.log.LogPartition;
+import java.util.stream.Stream;
 
 /** The names of the topics and transactional IDs of one Bullpen cluster. */
 public record Namespace(String prefix) {
@@ -36,6 +37,13 @@ public record Namespace(String prefix) {
 
     public LogPartition getRejectedPartition(String table) {
         return new LogPartition(prefix + ".rejected." + table, 0);
+    }
+
+    /** Returns true if {@code topic} holds late, rejected or error records. */
+    public boolean isSideOutputTopic(String topic) {
+        return Stream.of(getLatePartition(""), getRejectedPartition(""))
+                        .anyMatch(start -> topic.startsWith(start.topic()))
+                || topic.equals(getErrorPartition().topic());
     }
 
     public String getResultTopic(String query) {

@@ -105,7 +105,7 @@ final class SecuredBroker implements AutoCloseable {
         Map<String, String> properties = new HashMap<>(listPublicProperties());
         properties.put("sasl.jaas.config", formatLogin("admin"));
         try (var log = new KafkaLogService(getAddress(), properties)) {
-            log.correctTopics(topic, _ -> Map.of("retention.ms", retentionMillis))
+            log.configureTopics(topic::equals, Map.of("retention.ms", retentionMillis))
                     .join();
         }
     }

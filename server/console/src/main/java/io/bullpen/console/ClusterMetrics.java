@@ -2,12 +2,14 @@ package io.bullpen.console;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.session.status.DataflowProgress;
@@ -25,6 +27,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One scrape of the Prometheus metrics. */
 final class ClusterMetrics {
@@ -54,7 +58,9 @@ final class ClusterMetrics {
                 metrics.status.logSilenceMillis() / 1e3);
         if (leader) {
             metrics.addWorkers();
+            Map<String, CompletableFuture<List<OffsetRange>>> sideOutputs = metrics.listSideOutputs(backend);
             metrics.addDataflows(backend.log());
+            sideOutputs.forEach((topic, offsets) -> metrics.addSideOutput(topic, offsets.join()));
         }
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
         metrics.gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
@@ -72,14 +78,40 @@ final class ClusterMetrics {
     }
 
     /** The other metrics matter most when Kafka does not answer, so a failure only omits the stored offsets. */
+    private static CompletableFuture<List<OffsetRange>> tryListOffsets(LogService log, String topic) {
+        return log.listOffsets(topic)
+                .exceptionally(_ -> List.of())
+                .completeOnTimeout(List.of(), OFFSETS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private Map<String, CompletableFuture<List<OffsetRange>>> listSideOutputs(ConsoleBackend backend) {
+        Namespace namespace = backend.namespace();
+        Stream<LogPartition> tableOutputs = catalog.streams().keySet().stream()
+                .flatMap(table -> Stream.of(namespace.getLatePartition(table), namespace.getRejectedPartition(table)));
+        return Stream.concat(tableOutputs, Stream.of(namespace.getErrorPartition()))
+                .collect(
+                        Collectors.toMap(LogPartition::topic, output -> tryListOffsets(backend.log(), output.topic())));
+    }
+
+    private void addSideOutput(String topic, List<OffsetRange> stored) {
+        if (!stored.isEmpty()) {
+            addGauge(
+                    "side_output_offsets",
+                    "The offsets that a late, rejected or error topic retains.",
+                    Labels.of("topic", topic),
+                    stored.stream()
+                            .mapToLong(range -> range.end() - range.start())
+                            .sum());
+        }
+    }
+
     private void addDataflows(LogService log) {
         Map<DataflowEntry, CompletableFuture<List<OffsetRange>>> storedOffsets = new LinkedHashMap<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             storedOffsets.put(
                     dataflow,
-                    log.listOffsets(catalog.getStream(dataflow.table()).table().topic())
-                            .exceptionally(_ -> List.of())
-                            .completeOnTimeout(List.of(), OFFSETS_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+                    tryListOffsets(
+                            log, catalog.getStream(dataflow.table()).table().topic()));
         }
         storedOffsets.forEach((dataflow, offsets) -> {
             Labels labels = Labels.of(

@@ -7,6 +7,8 @@ import io.bullpen.cluster.coordinator.ClusterStatus;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
@@ -20,6 +22,7 @@ import io.bullpen.session.SqlSession;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -195,7 +198,7 @@ class ConsoleServerTest {
     private void startServer(SqlService sql, Authenticator authenticator) {
         server = new ConsoleServer(
                 new InetSocketAddress(HOST, 0),
-                new ConsoleBackend(cluster, sql, null, Namespace.DEFAULT, InstantSource.system()),
+                new ConsoleBackend(cluster, sql, createUnavailableLog(), Namespace.DEFAULT, InstantSource.system()),
                 authenticator);
         baseUrl = "%s://%s:%d".formatted(authenticator == null ? "http" : "https", HOST, server.getPort());
     }
@@ -269,5 +272,13 @@ class ConsoleServerTest {
         public void close() {
             closed.complete(null);
         }
+    }
+
+    private static LogService createUnavailableLog() {
+        return (LogService) Proxy.newProxyInstance(
+                LogService.class.getClassLoader(),
+                new Class<?>[] {LogService.class},
+                (_, _, _) -> CompletableFuture.failedFuture(
+                        new LogException(LogException.Reason.UNAVAILABLE, "no broker runs", null)));
     }
 }

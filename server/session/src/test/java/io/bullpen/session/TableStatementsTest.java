@@ -10,6 +10,8 @@ import io.bullpen.data.SqlState;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableStatementsTest extends SessionFixture {
     @Test
@@ -29,6 +31,25 @@ class TableStatementsTest extends SessionFixture {
         execute(CREATE_TRADES);
         assertThat(notices)
                 .anyMatch(notice -> notice.contains("set replication.factor=3, min.insync.replicas=2 on the topic"));
+    }
+
+    @Test
+    void waitsForATopicThatTheBrokersDoNotKnowYet() throws Exception {
+        topics.deleteTopic("trades");
+        simulator.schedule(500, () -> topics.ensureTopic("trades", 3));
+        execute(CREATE_TRADES);
+        assertThat(control.catalog.getStream("trades").partitionCount()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 86_400_000})
+    void givesSideOutputsTheRetentionOfTheErrorTopic(long retentionMillis) throws Exception {
+        log.createTopic("bullpen.errors", 1, Map.of("retention.ms", Long.toString(retentionMillis)))
+                .join();
+        execute(CREATE_TRADES);
+        assertThat(List.of("bullpen.late.trades", "bullpen.rejected.trades"))
+                .map(topic -> log.describeTopic(topic).join().orElseThrow().retentionMillis())
+                .containsOnly(retentionMillis);
     }
 
     @Test

@@ -37,6 +37,9 @@ public final class SimulatedLog {
     private List<String> missingSafeguards = List.of();
     private int maxMarkerDelayMillis = 20;
     private double failureProbability;
+    private int maxThrottleMillis;
+    private long quotaEndMillis;
+    private boolean authenticationAvailable = true;
     private long nextId;
     private long suspendedUntilMillis;
 
@@ -64,6 +67,17 @@ public final class SimulatedLog {
     /** Sets the probability that a request takes effect but reports a failure. */
     public void setFailureProbability(double failureProbability) {
         this.failureProbability = failureProbability;
+    }
+
+    /** For {@code durationMillis}, a quota delays each fetch, and each commit's successor, by up to {@code maxDelayMillis}. */
+    public void throttleClients(int maxDelayMillis, long durationMillis) {
+        maxThrottleMillis = maxDelayMillis;
+        quotaEndMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** While {@code available} is false, the log refuses every request. */
+    public void setAuthenticationAvailable(boolean available) {
+        authenticationAvailable = available;
     }
 
     /** Creates a topic, or adds partitions to it. */
@@ -213,6 +227,26 @@ public final class SimulatedLog {
     /** Returns all committed records from {@code offset}. It takes no simulated time. */
     public FetchedRecords readCommitted(LogPartition partition, long offset) {
         return getPartition(partition).readRecords(offset, Integer.MAX_VALUE);
+    }
+
+    int drawThrottleMillis() {
+        return simulator.getElapsedMillis() < quotaEndMillis
+                ? simulator.getRandom().nextInt(maxThrottleMillis)
+                : 0;
+    }
+
+    /** Only describes the retention in {@code configuration}; see {@link #setRetention}. */
+    void createTopic(String name, int partitionCount, Map<String, String> configuration) {
+        if (!topics.containsKey(name)) {
+            ensureTopic(name, partitionCount);
+            retentionMillisByTopic.put(name, Long.parseLong(configuration.getOrDefault("retention.ms", "-1")));
+        }
+    }
+
+    void authenticateClient() {
+        if (!authenticationAvailable) {
+            throw new LogException(LogException.Reason.REFUSED, "authentication failed", null);
+        }
     }
 
     boolean drawFailure() {

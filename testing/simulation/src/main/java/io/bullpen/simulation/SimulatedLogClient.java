@@ -1,5 +1,6 @@
 package io.bullpen.simulation;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 /** One process's connection to a {@link SimulatedLog}. Each request and each response takes a random time. */
 final class SimulatedLogClient implements LogService {
     private static final int MAX_DELAY_MILLIS = 40;
+    private static final int TOPIC_PROPAGATION_MILLIS = 1000;
 
     private final Simulator simulator;
     private final SimulatedLog log;
@@ -36,7 +38,7 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public CompletableFuture<Void> createTopic(String topic, int partitionCount, Map<String, String> configuration) {
-        return sendCommand(() -> log.ensureTopic(topic, log.describeTopic(topic).isPresent() ? 0 : partitionCount));
+        return sendCommand(() -> log.createTopic(topic, partitionCount, configuration));
     }
 
     @Override
@@ -47,6 +49,14 @@ final class SimulatedLogClient implements LogService {
     @Override
     public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
         return sendRequest(() -> log.describeTopic(topic));
+    }
+
+    @Override
+    public CompletableFuture<Optional<TopicDescription>> awaitTopic(String topic) {
+        return describeTopic(topic)
+                .thenCompose(description -> description.isPresent()
+                        ? CompletableFuture.completedFuture(description)
+                        : process.awaitDelay(TOPIC_PROPAGATION_MILLIS).thenCompose(_ -> describeTopic(topic)));
     }
 
     @Override
@@ -100,6 +110,10 @@ final class SimulatedLogClient implements LogService {
     @Override
     public void close() {}
 
+    private CompletableFuture<Void> awaitThrottle(long delayMillis) {
+        return delayMillis > 0 ? process.awaitDelay(delayMillis) : CompletableFuture.allOf();
+    }
+
     private CompletableFuture<Void> sendCommand(Runnable command) {
         return CompletableFuture.allOf(sendRequest(() -> {
             command.run();
@@ -130,6 +144,7 @@ final class SimulatedLogClient implements LogService {
         if (!process.reachesLog()) {
             throw new LogException(LogException.Reason.UNAVAILABLE, "the log is unreachable", null);
         }
+        log.authenticateClient();
         T result = request.get();
         if (log.drawFailure()) {
             throw new LogException(LogException.Reason.UNAVAILABLE, "the response was lost", null);
@@ -138,11 +153,14 @@ final class SimulatedLogClient implements LogService {
     }
 
     private final class Reader implements LogReader {
+        private long throttleEndMillis = Long.MIN_VALUE;
+
         @Override
         public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
             CompletableFuture<Void> available = new CompletableFuture<>();
             pollUntilAvailable(requests, simulator.getElapsedMillis() + maxWaitMillis, available);
             return available
+                    .thenCompose(_ -> awaitQuota())
                     .thenCompose(_ -> process.awaitRequestDelay(
                             requests.getFirst().partition().topic()))
                     .thenCompose(_ -> sendRequest(
@@ -151,6 +169,19 @@ final class SimulatedLogClient implements LogService {
 
         @Override
         public void close() {}
+
+        @Override
+        public boolean isThrottled() {
+            return process.reachesLog() && simulator.getElapsedMillis() - 3 * MAX_DELAY_MILLIS < throttleEndMillis;
+        }
+
+        private CompletableFuture<Void> awaitQuota() {
+            long delayMillis = log.drawThrottleMillis();
+            if (delayMillis > 0) {
+                throttleEndMillis = simulator.getElapsedMillis() + delayMillis;
+            }
+            return awaitThrottle(delayMillis);
+        }
 
         private void pollUntilAvailable(
                 List<PartitionFetch> requests, long deadlineMillis, CompletableFuture<Void> available) {
@@ -197,6 +228,7 @@ final class SimulatedLogClient implements LogService {
     private final class Writer implements LogWriter {
         private final String transactionalId;
         private final SimulatedLog.Producer producer;
+        private long throttleEndMillis;
 
         Writer(String transactionalId) {
             this.transactionalId = transactionalId;
@@ -205,6 +237,23 @@ final class SimulatedLogClient implements LogService {
 
         @Override
         public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
+            return awaitThrottle(getThrottleMillis())
+                    .thenCompose(_ -> writeTransaction(chunks))
+                    .whenComplete(
+                            (_, _) -> throttleEndMillis = simulator.getElapsedMillis() + log.drawThrottleMillis());
+        }
+
+        @Override
+        public CompletableFuture<Void> commitMarker(LogPartition partition) {
+            return CompletableFuture.allOf(writeTransaction(List.of(new RecordChunk(partition, ByteSlice.EMPTY))));
+        }
+
+        @Override
+        public long getThrottleMillis() {
+            return Math.max(0, throttleEndMillis - simulator.getElapsedMillis());
+        }
+
+        private CompletableFuture<Map<LogPartition, OffsetRange>> writeTransaction(List<RecordChunk> chunks) {
             return process.awaitCommitDelay(transactionalId)
                     .thenCompose(_ -> sendRequest(() -> appendChunks(chunks)))
                     .thenCompose(

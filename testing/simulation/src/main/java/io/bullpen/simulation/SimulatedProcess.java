@@ -75,7 +75,7 @@ public final class SimulatedProcess {
         return awaitDelay(name.startsWith(delayedPrefix) ? delayedUntilMillis - simulator.getElapsedMillis() : 0);
     }
 
-    private CompletableFuture<Void> awaitDelay(long delayMillis) {
+    CompletableFuture<Void> awaitDelay(long delayMillis) {
         CompletableFuture<Void> elapsed = new CompletableFuture<>();
         simulator.schedule(Math.max(0, delayMillis), () -> elapsed.complete(null));
         return elapsed;

@@ -4,14 +4,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Derives Kafka's configuration from {@link BrokerSettings}. */
-final class BrokerProperties {
+public final class BrokerProperties {
     static final String CONTROLLER_LISTENER = "CONTROLLER";
 
     private final Map<String, String> properties = new TreeMap<>();
 
     private BrokerProperties() {}
 
-    static Map<String, String> buildProperties(BrokerSettings settings) {
+    public static Map<String, String> buildProperties(BrokerSettings settings) {
         BrokerProperties builder = new BrokerProperties();
         builder.configureNode(settings);
         builder.configureDurability(settings);

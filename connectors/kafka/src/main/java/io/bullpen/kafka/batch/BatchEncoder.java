@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
@@ -25,6 +26,7 @@ public final class BatchEncoder {
     private final BatchPayload payload;
     private final int maxPayloadBytes;
     private final int maxFramedBytes;
+    private final Map<String, Integer> maxFramedBytesByTopic = new ConcurrentHashMap<>();
     private final RecordBlock block = new RecordBlock();
     private int recordCount;
     private int framedBytes;
@@ -40,6 +42,11 @@ public final class BatchEncoder {
         payload = compressed ? new Lz4Payload() : new BatchPayload.Uncompressed();
         maxPayloadBytes = compressed ? maxCompressedBytes : MAX_UNCOMPRESSED_PAYLOAD_BYTES;
         maxFramedBytes = Math.min(MAX_COMPRESSION_RATIO * maxPayloadBytes, RecordBlock.MAX_BATCH_BYTES);
+    }
+
+    /** Limits the uncompressed size of later batches for {@code topic}. Any thread may call it. */
+    public void limitBatchBytes(String topic, int maxBytes) {
+        maxFramedBytesByTopic.merge(topic, Math.min(maxBytes, maxFramedBytes), Math::min);
     }
 
     /** Copies {@code chunks} into as few batches as the size limit allows. */
@@ -76,11 +83,12 @@ public final class BatchEncoder {
     }
 
     private void encodePartition(LogPartition partition, List<ByteSlice> slices, BatchSet batches) {
+        int framedLimit = maxFramedBytesByTopic.getOrDefault(partition.topic(), maxFramedBytes);
         for (ByteSlice slice : slices) {
             int end = slice.offset() + slice.length();
             int index = slice.offset();
             while (index < end) {
-                int freeBytes = Math.min(maxPayloadBytes - payload.getLength(), maxFramedBytes - framedBytes);
+                int freeBytes = Math.min(maxPayloadBytes - payload.getLength(), framedLimit - framedBytes);
                 block.selectRecords(slice.array(), index, end, recordCount, freeBytes);
                 if (block.getMaxFramedBytes() > freeBytes && recordCount > 0) {
                     finishBatch(partition, batches);

@@ -1,11 +1,17 @@
 package io.bullpen.kafka.batch;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * A record batch whose header is written when it is sent. Numbers are big-endian.
@@ -20,11 +26,35 @@ public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType 
     private static final int TRANSACTIONAL_FLAG = 0x10;
     private static final int ATTRIBUTES_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
 
+    /** Two batches, and the sum of their sizes before compression. */
+    public record Halves(List<OutgoingBatch> batches, int uncompressedBytes) {}
+
     /** Returns a batch with the records of {@code batch}, whose offsets must be consecutive. */
     public static OutgoingBatch copyOf(RecordBatch batch) {
         ByteBuffer buffer = ByteBuffer.allocate(batch.sizeInBytes());
         batch.writeTo(buffer);
         return new OutgoingBatch(buffer.flip(), batch.countOrNull(), batch.compressionType(), batch.maxTimestamp());
+    }
+
+    /** Divides a sealed batch of at least two records. */
+    public Halves splitRecords() {
+        var records =
+                MemoryRecords.readableRecords(buffer.duplicate()).records().iterator();
+        List<OutgoingBatch> batches = new ArrayList<>();
+        int uncompressedBytes = 0;
+        for (int count : List.of(recordCount / 2, recordCount - recordCount / 2)) {
+            MemoryRecordsBuilder builder = MemoryRecords.builder(
+                    ByteBuffer.allocate(buffer.limit()),
+                    Compression.of(compression).build(),
+                    TimestampType.CREATE_TIME,
+                    0);
+            for (int index = 0; index < count; index++) {
+                builder.append(new SimpleRecord(records.next()));
+            }
+            batches.add(copyOf(builder.build().firstBatch()));
+            uncompressedBytes += builder.uncompressedBytesWritten();
+        }
+        return new Halves(batches, uncompressedBytes);
     }
 
     /** Writes the header and returns the complete batch. */

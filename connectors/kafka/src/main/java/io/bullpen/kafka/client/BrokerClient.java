@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
@@ -18,15 +19,15 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.NetworkReceive;
-import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
 import org.apache.kafka.common.utils.internals.LogContext;
 
-/** Blocking requests over one connection per broker, with the configured TLS and SASL. Owned by one thread. */
+/** Blocking requests to brokers, with the configured TLS and SASL. Owned by one thread. */
 public final class BrokerClient implements AutoCloseable {
     /** The first timeout of a request. It doubles after each expiry, because a retry adds to a busy broker's load. */
     public static final int REQUEST_TIMEOUT_MILLIS = 10_000;
@@ -35,14 +36,13 @@ public final class BrokerClient implements AutoCloseable {
     public static final int PROBE_DELAY_MILLIS = 1500;
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 2;
-    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-    private static final int VERSION_REQUEST_TIMEOUT_MILLIS = 5000;
-    private static final int RECONNECT_BACKOFF_MILLIS = 20;
+    private static final int MIN_VERSION_TIMEOUT_MILLIS = 5000;
     private static final int TIMEOUT_CHECK_MILLIS = 100;
 
     private final Metrics metrics = new Metrics();
     private final ApiVersions apiVersions = new ApiVersions();
     private final Map<String, Node> connectionsByAddress = new HashMap<>();
+    private final ThrottleTracker throttle = new ThrottleTracker();
     private final BrokerHealth health;
     private final NetworkClient network;
     private final int firstTimeoutMillis;
@@ -70,13 +70,14 @@ public final class BrokerClient implements AutoCloseable {
                 new ManualMetadataUpdater(),
                 configuration.getString(AdminClientConfig.CLIENT_ID_CONFIG),
                 /* maxInFlightRequestsPerConnection= */ Integer.MAX_VALUE,
-                RECONNECT_BACKOFF_MILLIS,
-                RECONNECT_BACKOFF_MILLIS,
-                Selectable.USE_DEFAULT_BUFFER_SIZE,
-                Selectable.USE_DEFAULT_BUFFER_SIZE,
-                /* defaultRequestTimeoutMs= */ VERSION_REQUEST_TIMEOUT_MILLIS,
-                CONNECT_TIMEOUT_MILLIS,
-                CONNECT_TIMEOUT_MILLIS,
+                configuration.getLong(AdminClientConfig.RECONNECT_BACKOFF_MS_CONFIG),
+                configuration.getLong(AdminClientConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
+                configuration.getInt(AdminClientConfig.SEND_BUFFER_CONFIG),
+                configuration.getInt(AdminClientConfig.RECEIVE_BUFFER_CONFIG),
+                // Only the exchange of versions on a new connection has this timeout.
+                /* defaultRequestTimeoutMs= */ Math.max(MIN_VERSION_TIMEOUT_MILLIS, firstTimeoutMillis / 2),
+                configuration.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
+                configuration.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
                 MonotonicTime.INSTANCE,
                 /* discoverBrokerVersions= */ true,
                 apiVersions,
@@ -96,9 +97,7 @@ public final class BrokerClient implements AutoCloseable {
         }
         long startMillis = MonotonicTime.INSTANCE.hiResClockMs();
         while (true) {
-            if (cancelled) {
-                throw new IllegalStateException("the client is closed");
-            }
+            checkOpen();
             long now = MonotonicTime.INSTANCE.milliseconds();
             long timeoutMillis = TIMEOUT_CHECK_MILLIS;
             for (var entry : unsentCalls.entrySet()) {
@@ -112,7 +111,7 @@ public final class BrokerClient implements AutoCloseable {
                 timeoutDoublingCount += calls.stream().anyMatch(BrokerCall::isSlow) ? 1 : 0;
                 return;
             }
-            if (MonotonicTime.INSTANCE.hiResClockMs() - startMillis > PROBE_DELAY_MILLIS) {
+            if (MonotonicTime.INSTANCE.hiResClockMs() - startMillis > PROBE_DELAY_MILLIS && !throttle.isThrottled()) {
                 health.probeBrokers();
             }
             network.poll(timeoutMillis, now);
@@ -141,6 +140,26 @@ public final class BrokerClient implements AutoCloseable {
                 .allMatch(range -> range != null && range.maxVersion() >= version);
     }
 
+    public ThrottleTracker getThrottle() {
+        return throttle;
+    }
+
+    /** Returns true if a quota has ever delayed a write of this process. */
+    public boolean hasWriteQuota() {
+        return health.hasThrottled(ApiKeys.PRODUCE);
+    }
+
+    /** Returns when no quota delays the next write. */
+    public void awaitWriteQuota() {
+        sleepUnlessCancelled(throttle.getWriteDelayMillis());
+    }
+
+    /** Waits as if a quota had delayed {@code request} by {@code delayMillis}. */
+    void extendThrottle(ApiKeys request, int delayMillis) {
+        throttle.recordDelay(request, delayMillis);
+        sleepUnlessCancelled(delayMillis);
+    }
+
     void resetTimeout() {
         timeoutDoublingCount = 0;
     }
@@ -157,11 +176,37 @@ public final class BrokerClient implements AutoCloseable {
         metrics.close();
     }
 
-    /** Connections are identified by address, so the one to a bootstrap server also serves that broker's partitions. */
+    private void sleepUnlessCancelled(long durationMillis) {
+        Timer timer = MonotonicTime.INSTANCE.timer(durationMillis);
+        while (timer.notExpired()) {
+            checkOpen();
+            timer.sleep(TIMEOUT_CHECK_MILLIS);
+        }
+    }
+
+    private void checkOpen() {
+        if (cancelled) {
+            throw new IllegalStateException("the client is closed");
+        }
+    }
+
+    private void onResponse(BrokerCall call, ClientResponse outcome) {
+        call.onResponse(outcome, timeoutDoublingCount < MAX_TIMEOUT_DOUBLINGS);
+        int delayMillis = outcome.hasResponse() ? outcome.responseBody().throttleTimeMs() : 0;
+        if (delayMillis > 0) {
+            throttle.recordDelay(call.getRequest().apiKey(), delayMillis);
+            health.recordThrottle(call, delayMillis);
+        }
+    }
+
+    /**
+     * Connections are identified by address, so the one to a bootstrap server also serves that broker's partitions.
+     * Records are sent on their own connection, because their quota delays every request on it.
+     */
     private Node findConnection(BrokerCall call) {
         int nextId = connectionsByAddress.size();
         return connectionsByAddress.computeIfAbsent(
-                call.getAddress(),
+                call.getAddress() + (call.getRequest().apiKey() == ApiKeys.PRODUCE ? "/produce" : ""),
                 _ -> new Node(nextId, call.getBroker().host(), call.getBroker().port()));
     }
 
@@ -187,7 +232,7 @@ public final class BrokerClient implements AutoCloseable {
                                 now,
                                 true,
                                 firstTimeoutMillis << timeoutDoublingCount,
-                                outcome -> call.onResponse(outcome, timeoutDoublingCount < MAX_TIMEOUT_DOUBLINGS)),
+                                outcome -> onResponse(call, outcome)),
                         now);
             } else if (network.connectionFailed(connection)) {
                 calls.remove().onFailure(network.authenticationException(connection));

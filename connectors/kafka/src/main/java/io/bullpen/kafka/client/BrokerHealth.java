@@ -2,6 +2,7 @@ package io.bullpen.kafka.client;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,11 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the clients of a process have learned about the brokers. Any thread may call it.
@@ -22,6 +26,8 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * the controller moves its partitions. So requests have a long timeout, and end early when their broker is removed.
  */
 public final class BrokerHealth {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
+    private static final int THROTTLE_WARNING_INTERVAL_MILLIS = 60_000;
     private static final int FAILURE_MEMORY_MILLIS = 60_000;
     private static final int PROBE_INTERVAL_MILLIS = 250;
     private static final int PROBE_DURATION_MILLIS = 1000;
@@ -34,6 +40,7 @@ public final class BrokerHealth {
     private final Map<String, Node> brokersByAddress = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> membersByReporter = new HashMap<>();
     private final Set<String> probedAddresses = ConcurrentHashMap.newKeySet();
+    private final Map<ApiKeys, Long> nextWarningMillisByRequest = new EnumMap<>(ApiKeys.class);
     private volatile Set<String> removedAddresses = Set.of();
     private volatile long probeEndMillis;
 
@@ -48,6 +55,23 @@ public final class BrokerHealth {
             failureExpiryMillisByAddress.put(
                     call.getAddress(), MonotonicTime.INSTANCE.hiResClockMs() + FAILURE_MEMORY_MILLIS);
         }
+    }
+
+    synchronized void recordThrottle(BrokerCall call, int delayMillis) {
+        long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        ApiKeys request = call.getRequest().apiKey();
+        if (nowMillis >= nextWarningMillisByRequest.getOrDefault(request, nowMillis)) {
+            nextWarningMillisByRequest.put(request, nowMillis + THROTTLE_WARNING_INTERVAL_MILLIS);
+            LOG.warn(
+                    "A quota of the Kafka broker at {} delays {} requests by {} ms",
+                    call.getAddress(),
+                    request,
+                    delayMillis);
+        }
+    }
+
+    synchronized boolean hasThrottled(ApiKeys request) {
+        return nextWarningMillisByRequest.containsKey(request);
     }
 
     /** Records the live brokers that {@code reporter} lists. A bootstrap address that is only an alias has no vote. */

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.protocol.Errors;
@@ -31,6 +32,7 @@ public final class BrokerSession implements AutoCloseable {
     private final MetadataCache metadata;
     private final RetryPolicy retryPolicy;
     private final Consumer<BrokerSession> closeListener;
+    private long disconnectCount;
 
     public BrokerSession(
             AdminClientConfig configuration,
@@ -66,6 +68,11 @@ public final class BrokerSession implements AutoCloseable {
         return client;
     }
 
+    /** Returns the number of attempts that have failed because a broker did not answer. */
+    public long getDisconnectCount() {
+        return disconnectCount;
+    }
+
     public MetadataCache getMetadata() {
         return metadata;
     }
@@ -97,10 +104,11 @@ public final class BrokerSession implements AutoCloseable {
     /** Applies the {@link RetryPolicy}, with new metadata for each retry. */
     public <T> T callWithRetries(Supplier<T> attempt) {
         client.resetTimeout();
-        return retryPolicy.callWithRetries(() -> {
+        return retryPolicy.callWithRetries(client.getThrottle()::getTotalMillis, () -> {
             try {
                 return attempt.get();
             } catch (RetriableException e) {
+                disconnectCount += e instanceof DisconnectException ? 1 : 0;
                 if (!(e instanceof ConcurrentTransactionsException)) {
                     metadata.invalidateLeaders();
                 }

@@ -13,6 +13,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -21,6 +22,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 /** Sends fetch requests, and repeats those that a quota has refused. It belongs to the session's thread. */
 public final class FetchClient {
     private static final int MIN_RESPONSE_BYTES = 16 << 10;
+    private static final int BACKOFF_STEP_MILLIS = 250;
+    private static final int MAX_BACKOFF_MILLIS = 10_000;
 
     private final BrokerSession session;
 
@@ -51,7 +54,14 @@ public final class FetchClient {
         Map<PartitionId, PartitionData> answers = new HashMap<>();
         Map<Node, FetchRequestData> pending = new LinkedHashMap<>(requests);
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
-        while (!pending.isEmpty()) {
+        for (int refusalCount = 0; !pending.isEmpty(); refusalCount++) {
+            if (refusalCount > 1) {
+                // Refused requests count towards a request quota, whose delay is at most a second however high the rate
+                // is.
+                session.getClient()
+                        .extendThrottle(
+                                ApiKeys.FETCH, Math.min(refusalCount * BACKOFF_STEP_MILLIS, MAX_BACKOFF_MILLIS));
+            }
             pending.values()
                     .forEach(request -> request.setMaxBytes((int) Math.min(request.maxBytes(), maxResponseBytes)));
             // The client delays a request until the throttle time of its connection has passed.

@@ -6,9 +6,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -74,12 +75,26 @@ public final class MetadataCache {
 
     /** Loads the leaders of {@code topic}, and returns its partitions in order, or none if it does not exist. */
     public List<LogPartition> loadPartitions(String topic) {
-        return loadPartitions(List.of(topic));
+        List<LogPartition> partitions = loadPartitions(List.of(topic));
+        // Brokers learn of a new topic one by one.
+        for (Iterator<Node> others = health.sortBrokers(brokers).iterator();
+                partitions.isEmpty() && others.hasNext(); ) {
+            try {
+                partitions = loadPartitions(others.next(), List.of(topic));
+            } catch (RetriableException _) {
+                // The remaining brokers may know it.
+            }
+        }
+        return partitions;
     }
 
     /** Loads the leaders of those {@code topics} that exist, and returns their partitions. */
     public List<LogPartition> loadPartitions(List<String> topics) {
-        MetadataResponse response = fetchMetadata(getAnyBroker(), topics);
+        return loadPartitions(getAnyBroker(), topics);
+    }
+
+    private List<LogPartition> loadPartitions(Node broker, List<String> topics) {
+        MetadataResponse response = fetchMetadata(broker, topics);
         storeLeaders(response);
         return response.data().topics().stream()
                 .flatMap(topic -> IntStream.range(0, topic.partitions().size())
@@ -125,14 +140,25 @@ public final class MetadataCache {
         return response;
     }
 
-    /** Returns the number of brokers that led {@code partitions} when they were last loaded. */
-    public long countKnownLeaders(Collection<LogPartition> partitions) {
-        return partitions.stream()
-                .map(leaders::get)
-                .filter(Objects::nonNull)
-                .map(PartitionLeader::broker)
-                .distinct()
-                .count();
+    /** Returns a broker of the last metadata, or throws a {@link RetriableException}. */
+    public Node getBroker(int id) {
+        return brokers.stream()
+                .filter(broker -> broker.id() == id)
+                .findFirst()
+                .orElseThrow(() -> new ReplicaNotAvailableException("broker %d is unknown".formatted(id)));
+    }
+
+    /** Returns the number of brokers in the last metadata, or 0 before the first. */
+    public int getBrokerCount() {
+        return brokers.size();
+    }
+
+    /** Returns those {@code partitions} that exist, or throws a {@link RetriableException} if one of them has no leader. */
+    public Set<LogPartition> selectExisting(Set<LogPartition> partitions) {
+        Set<LogPartition> existing = new HashSet<>(loadPartitions(listTopics(partitions.stream())));
+        existing.retainAll(partitions);
+        existing.forEach(this::getLeader);
+        return existing;
     }
 
     /** Returns a loaded leader, or throws a {@link RetriableException} if there is none. */

@@ -12,14 +12,16 @@ import io.bullpen.kafka.client.PartitionLeader;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -46,6 +48,7 @@ public final class BatchSender {
 
     private final BrokerSession session;
     private final ProducerIdentity producer;
+    private final ObjIntConsumer<String> sizeListener;
     private final Map<LogPartition, Integer> nextSequences = new HashMap<>();
 
     private record Delivery(LogPartition partition, Uuid topicId, OutgoingBatch batch, int sequence) {}
@@ -62,6 +65,12 @@ public final class BatchSender {
     }
 
     public BatchSender(BrokerSession session, ProducerIdentity producer) {
+        this(session, producer, (_, _) -> {});
+    }
+
+    /** When a topic refuses a batch as too large, {@code sizeListener} gets the uncompressed size to try instead. */
+    public BatchSender(BrokerSession session, ProducerIdentity producer, ObjIntConsumer<String> sizeListener) {
+        this.sizeListener = sizeListener;
         this.session = session;
         this.producer = producer;
     }
@@ -80,20 +89,23 @@ public final class BatchSender {
         List<BrokerCall> calls = requests.stream().map(this::buildCall).toList();
         session.getClient().executeCalls(calls);
         // Only a partition's first failure has a meaning: it makes the following batches fail as out of order.
-        Map<LogPartition, ApiException> failures = new LinkedHashMap<>();
+        Set<LogPartition> failedPartitions = new HashSet<>();
+        List<RetriableException> failures = new ArrayList<>();
         for (int index = 0; index < calls.size(); index++) {
             for (Delivery delivery : requests.get(index).deliveries) {
-                if (!failures.containsKey(delivery.partition())) {
-                    try {
-                        acknowledgeDelivery(delivery, readBaseOffset(calls.get(index), delivery), pending, offsets);
-                    } catch (RetriableException e) {
-                        failures.put(delivery.partition(), e);
+                try {
+                    if (!failedPartitions.contains(delivery.partition())
+                            && !tryAcknowledge(delivery, findResponse(calls.get(index), delivery), pending, offsets)) {
+                        failedPartitions.add(delivery.partition());
                     }
+                } catch (RetriableException e) {
+                    failedPartitions.add(delivery.partition());
+                    failures.add(e);
                 }
             }
         }
         if (!failures.isEmpty()) {
-            throw failures.values().iterator().next();
+            throw failures.getFirst();
         }
     }
 
@@ -154,7 +166,7 @@ public final class BatchSender {
         return new BrokerCall(request.broker, ProduceRequest.builder(data, producer.legacyProtocol()));
     }
 
-    private static long readBaseOffset(BrokerCall call, Delivery delivery) {
+    private static PartitionProduceResponse findResponse(BrokerCall call, Delivery delivery) {
         var topics = call.getResponse(ProduceResponse.class).data().responses();
         // Brokers before 4.1 answer by topic name, and later ones by topic ID.
         var topic = Objects.requireNonNullElseGet(
@@ -162,30 +174,40 @@ public final class BatchSender {
                 () -> topics.find(delivery.partition().topic(), Uuid.ZERO_UUID));
         for (PartitionProduceResponse response : topic.partitionResponses()) {
             if (response.index() == delivery.partition().index()) {
-                Errors error = Errors.forCode(response.errorCode());
-                if (error != Errors.NONE) {
-                    throw LogErrors.createTopicError(
-                            error,
-                            delivery.partition().topic(),
-                            "partition %s refused a batch of %d bytes: %s"
-                                    .formatted(
-                                            delivery.partition(),
-                                            delivery.batch().buffer().limit(),
-                                            Objects.requireNonNullElse(response.errorMessage(), error.message())));
-                }
-                return response.baseOffset();
+                return response;
             }
         }
         throw new IllegalStateException("the produce response omits partition " + delivery.partition());
     }
 
-    private void acknowledgeDelivery(
+    /** Returns false if the batch was too large and has been split, and throws for any other error. */
+    private boolean tryAcknowledge(
             Delivery delivery,
-            long baseOffset,
+            PartitionProduceResponse response,
             Map<LogPartition, Deque<OutgoingBatch>> pending,
             Map<LogPartition, OffsetRange> offsets) {
         LogPartition partition = delivery.partition();
         Deque<OutgoingBatch> batches = Objects.requireNonNull(pending.get(partition));
+        Errors error = Errors.forCode(response.errorCode());
+        // The limit applies after the broker has converted the batch to the topic's codec, so only it knows the size.
+        if ((error == Errors.MESSAGE_TOO_LARGE || error == Errors.RECORD_LIST_TOO_LARGE)
+                && delivery.batch().recordCount() > 1) {
+            OutgoingBatch.Halves halves = batches.remove().splitRecords();
+            halves.batches().reversed().forEach(batches::addFirst);
+            sizeListener.accept(partition.topic(), halves.uncompressedBytes() / 2);
+            return false;
+        }
+        if (error != Errors.NONE) {
+            throw LogErrors.createTopicError(
+                    error,
+                    partition.topic(),
+                    "partition %s refused a batch of %d bytes: %s"
+                            .formatted(
+                                    partition,
+                                    delivery.batch().buffer().limit(),
+                                    Objects.requireNonNullElse(response.errorMessage(), error.message())));
+        }
+        long baseOffset = response.baseOffset();
         int recordCount = batches.remove().recordCount();
         if (batches.isEmpty()) {
             pending.remove(partition);
@@ -195,5 +217,6 @@ public final class BatchSender {
                 partition,
                 new OffsetRange(baseOffset, baseOffset + recordCount),
                 (first, last) -> new OffsetRange(first.start(), last.end()));
+        return true;
     }
 }

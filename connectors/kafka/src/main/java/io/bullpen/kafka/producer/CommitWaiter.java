@@ -32,7 +32,7 @@ public record CommitWaiter(BrokerSession session) {
                         "writer \"%s\" has failed and is not fenced yet".formatted(id),
                         null);
             }
-            if ((status.isOpen() || status.isCommitting())
+            if (!status.hasEnded()
                     && startMillisById.computeIfAbsent(id, _ -> status.startMillis()) == status.startMillis()) {
                 openIds.add(id);
             }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.jspecify.annotations.Nullable;
 
 /** The last batches of one producer in one partition, which it reads backwards up to the last committed one. */
 final class ProducerTail {
@@ -21,11 +20,11 @@ final class ProducerTail {
     private final FetchClient client;
     private final LogPartition partition;
     private final long producerId;
-    private final Map<Short, Deque<OutgoingBatch>> uncommittedBatches = new HashMap<>();
+    private final Map<Short, Deque<OutgoingBatch>> abortedBatchesByEpoch = new HashMap<>();
     private short committedEpoch = RecordBatch.NO_PRODUCER_EPOCH;
 
-    /** The type of the producer's first marker after the part of the log that is still unread. */
-    private ControlRecordType nextMarker = ControlRecordType.UNKNOWN;
+    /** The type of the producer's first marker after the unread part of the log. Batches without one will be committed. */
+    private ControlRecordType nextMarker = ControlRecordType.COMMIT;
 
     private long earliestOtherMarkerMillis = Long.MAX_VALUE;
 
@@ -50,13 +49,8 @@ final class ProducerTail {
         return committedEpoch;
     }
 
-    /**
-     * Returns the aborted batches of {@code epoch}. The result is empty if its batches lack a marker, and null if it has
-     * none that are uncommitted.
-     */
-    @Nullable
-    Deque<OutgoingBatch> findAbortedBatches(short epoch) {
-        return uncommittedBatches.get(epoch);
+    Deque<OutgoingBatch> getAbortedBatches(short epoch) {
+        return abortedBatchesByEpoch.computeIfAbsent(epoch, _ -> new ArrayDeque<>());
     }
 
     /** Returns the first offset that was read, which a batch can extend below {@code start}. */
@@ -90,10 +84,7 @@ final class ProducerTail {
         } else if (nextMarker == ControlRecordType.COMMIT) {
             committedEpoch = batch.producerEpoch();
         } else {
-            var aborted = uncommittedBatches.computeIfAbsent(batch.producerEpoch(), _ -> new ArrayDeque<>());
-            if (nextMarker == ControlRecordType.ABORT) {
-                aborted.addFirst(OutgoingBatch.copyOf(batch));
-            }
+            getAbortedBatches(batch.producerEpoch()).addFirst(OutgoingBatch.copyOf(batch));
         }
     }
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,9 @@ public final class TransactionCoordinatorClient {
     /** Recovery fences a failed writer and does not wait for this, so it can be long enough for a slow commit. */
     private static final int TRANSACTION_TIMEOUT_MILLIS = 60_000;
 
+    /** Kafka's default {@code transaction.max.timeout.ms}. */
+    private static final int THROTTLED_TIMEOUT_MILLIS = 900_000;
+
     /**
      * The last epoch in which a transaction begins. Before Kafka 4.3, a transaction that exhausts the epochs can block
      * its transactional ID forever (KAFKA-20090, KAFKA-20310). An abort takes up to two epochs.
@@ -60,6 +65,8 @@ public final class TransactionCoordinatorClient {
     private final BrokerSession session;
     private final @Nullable String transactionalId;
     private @Nullable Node coordinator;
+    private int transactionTimeoutMillis = TRANSACTION_TIMEOUT_MILLIS;
+    private int throttledTimeoutMillis = THROTTLED_TIMEOUT_MILLIS;
 
     public TransactionCoordinatorClient(BrokerSession session, @Nullable String transactionalId) {
         this.session = session;
@@ -116,11 +123,15 @@ public final class TransactionCoordinatorClient {
      * outcome of the first.
      */
     public ProducerIdentity commitTransaction(ProducerIdentity producer) {
+        return endTransaction(producer, TransactionResult.COMMIT);
+    }
+
+    ProducerIdentity endTransaction(ProducerIdentity producer, TransactionResult result) {
         var request = new EndTxnRequestData()
                 .setTransactionalId(transactionalId)
                 .setProducerId(producer.id())
                 .setProducerEpoch(producer.epoch())
-                .setCommitted(true);
+                .setCommitted(result.id);
         var response = callCoordinator(
                         new EndTxnRequest.Builder(request, !producer.legacyProtocol()), EndTxnResponse.class)
                 .data();
@@ -133,7 +144,25 @@ public final class TransactionCoordinatorClient {
     /** Returns the identity for the transaction that follows a commit. */
     public ProducerIdentity prepareNextTransaction(ProducerIdentity committed) {
         boolean needsEpoch = committed.legacyProtocol() || needsLegacyProtocol();
-        return skipLastEpochs(needsEpoch ? incrementEpoch(committed, TRANSACTION_TIMEOUT_MILLIS) : committed);
+        return skipLastEpochs(needsEpoch ? incrementEpoch(committed, transactionTimeoutMillis) : committed);
+    }
+
+    /**
+     * Raises the transaction timeout once a quota has delayed a write of this process. A large transaction would
+     * otherwise time out, and so would its repetition after the recovery.
+     */
+    public ProducerIdentity adaptTimeout(ProducerIdentity producer) {
+        while (throttledTimeoutMillis > transactionTimeoutMillis
+                && session.getClient().hasWriteQuota()) {
+            try {
+                ProducerIdentity next = incrementEpoch(producer, throttledTimeoutMillis);
+                transactionTimeoutMillis = throttledTimeoutMillis;
+                return skipLastEpochs(next);
+            } catch (InvalidTxnTimeoutException _) {
+                throttledTimeoutMillis /= 2;
+            }
+        }
+        return producer;
     }
 
     /**
@@ -156,7 +185,7 @@ public final class TransactionCoordinatorClient {
     private ProducerIdentity skipLastEpochs(ProducerIdentity producer) {
         return producer.epoch() <= MAX_EPOCH
                 ? producer
-                : skipLastEpochs(incrementEpoch(producer, TRANSACTION_TIMEOUT_MILLIS));
+                : skipLastEpochs(incrementEpoch(producer, transactionTimeoutMillis));
     }
 
     private ProducerIdentity requestIdentity(InitProducerIdRequest.Builder request) {

@@ -15,16 +15,22 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes a <em>split</em> transaction: one that Kafka has committed in some partitions and aborted in others.
+ * Completes the transactions that a crash of all brokers has left unfinished. A <em>hanging</em> transaction lacks its
+ * marker in a partition that had no leader, and any later marker of its producer ends it. A <em>split</em> transaction is
+ * committed in some partitions and aborted in others:
  *
  * <pre>
  * coordinator A   stores the commit, crashes before it is replicated, restarts, and marks partition 1 as committed
@@ -87,19 +93,58 @@ final class TransactionRepairer {
         });
     }
 
-    /** Completes those of the {@code aborted} transactions that are split. */
-    void repairTransactions(List<TransactionStatus> aborted) {
-        List<TransactionStatus> candidates = aborted.isEmpty() ? aborted : selectCandidates(aborted);
-        if (candidates.isEmpty() || topics.isEmpty()) {
+    /** Completes what the writers of the {@code ended} transactions have left hanging or split. */
+    void repairTransactions(List<TransactionStatus> ended) {
+        if (ended.isEmpty() || topics.isEmpty()) {
             return;
         }
-        var producers = inspector.describeProducers(session.getMetadata().loadPartitions(topics));
-        for (TransactionStatus status : candidates) {
-            List<LogPartition> partitions = List.copyOf(
-                    producers.getOrDefault(status.producerId(), Map.of()).keySet());
-            if (partitions.size() > 1) {
-                completeTransaction(status, readTails(status, partitions));
+        List<LogPartition> partitions = session.getMetadata().loadPartitions(topics);
+        List<TransactionStatus> candidates = selectCandidates(
+                ended.stream().filter(TransactionStatus::isAborted).toList());
+        var producers = inspector.describeProducers(
+                candidates.isEmpty() ? OffsetLister.selectUnstablePartitions(session, partitions) : partitions);
+        for (TransactionStatus status : ended) {
+            Map<LogPartition, ProducerState> states = producers.getOrDefault(status.producerId(), Map.of());
+            // An abort increments the epoch, and every transaction before the aborted one was committed.
+            Predicate<ProducerState> isAborted =
+                    state -> status.isAborted() && state.producerEpoch() >= status.epoch() - 1;
+            if (!selectHanging(states, _ -> true).isEmpty()) {
+                checkUnchanged(status);
             }
+            writeAbortMarkers(status, selectHanging(states, isAborted));
+            completeCommit(
+                    status,
+                    selectHanging(states, isAborted.negate().and(state -> state.producerEpoch() <= status.epoch())),
+                    candidates.contains(status) && states.size() > 1
+                            ? readMissingBatches(status, List.copyOf(states.keySet()))
+                            : Map.of());
+        }
+    }
+
+    private static List<LogPartition> selectHanging(
+            Map<LogPartition, ProducerState> states, Predicate<ProducerState> filter) {
+        return states.entrySet().stream()
+                .filter(entry -> entry.getValue().currentTxnStartOffset() >= 0 && filter.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** A writer that is not fenced yet may have begun a transaction since {@code status}, and that one is not hanging. */
+    private void checkUnchanged(TransactionStatus status) {
+        var coordinators = TransactionCoordinatorClient.findCoordinators(session, List.of(status.transactionalId()));
+        if (!inspector.describeTransactions(coordinators).contains(status)) {
+            throw Errors.CONCURRENT_TRANSACTIONS.exception(status.transactionalId() + " is still writing");
+        }
+    }
+
+    /** Ends the attempt if it writes any, because the next step must read them. */
+    private void writeAbortMarkers(TransactionStatus status, List<LogPartition> partitions) {
+        if (!partitions.isEmpty()) {
+            LOG.warn("Kafka omitted the abort markers of {} in {}; writing them", status.transactionalId(), partitions);
+            var coordinator = new TransactionCoordinatorClient(session, status.transactionalId());
+            coordinator.addPartitions(status.getIdentity(), partitions);
+            var _ = coordinator.endTransaction(status.getIdentity(), TransactionResult.ABORT);
+            throw Errors.CONCURRENT_TRANSACTIONS.exception("a transaction is hanging in " + partitions);
         }
     }
 
@@ -118,7 +163,9 @@ final class TransactionRepairer {
                 .toList();
     }
 
-    private Map<LogPartition, ProducerTail> readTails(TransactionStatus status, List<LogPartition> partitions) {
+    /** Returns the aborted batches of the last transaction that is committed in any of {@code partitions}. */
+    private Map<LogPartition, Deque<OutgoingBatch>> readMissingBatches(
+            TransactionStatus status, List<LogPartition> partitions) {
         // The start of an interrupted repair says nothing about the transaction that it should complete.
         long minMillis = status.isRepair() ? Long.MIN_VALUE : status.startMillis() - MAX_BROKER_CLOCK_SKEW_MILLIS;
         Iterator<OffsetRange> ranges =
@@ -129,30 +176,30 @@ final class TransactionRepairer {
             tail.readBackwards(ranges.next(), minMillis);
             tails.put(partition, tail);
         }
-        return tails;
-    }
-
-    private void completeTransaction(TransactionStatus status, Map<LogPartition, ProducerTail> tails) {
         short committedEpoch = Collections.max(
                 tails.values().stream().map(ProducerTail::getCommittedEpoch).toList());
         Map<LogPartition, Deque<OutgoingBatch>> missing = new LinkedHashMap<>();
-        tails.forEach(
-                (partition, tail) -> missing.compute(partition, (_, _) -> tail.findAbortedBatches(committedEpoch)));
-        if (missing.isEmpty()) {
+        tails.forEach((partition, tail) -> missing.put(partition, tail.getAbortedBatches(committedEpoch)));
+        missing.values().removeIf(Deque::isEmpty);
+        return missing;
+    }
+
+    private void completeCommit(
+            TransactionStatus status, List<LogPartition> hanging, Map<LogPartition, Deque<OutgoingBatch>> missing) {
+        Set<LogPartition> partitions = new LinkedHashSet<>(hanging);
+        partitions.addAll(missing.keySet());
+        if (partitions.isEmpty()) {
             return;
         }
         LOG.warn(
-                "Kafka committed only a part of the last transaction of {}; completing it in {}",
+                "Kafka committed only a part of a transaction of {}; completing it in {}",
                 status.transactionalId(),
-                missing.keySet());
+                partitions);
         var coordinator = new TransactionCoordinatorClient(session, status.transactionalId());
         // This fails if another fencer has finished meanwhile. One that has not sends the same sequence numbers.
-        ProducerIdentity producer = coordinator.incrementEpoch(
-                new ProducerIdentity(
-                        status.transactionalId(), status.producerId(), status.epoch(), /* legacyProtocol= */ true),
-                TransactionStatus.REPAIR_TIMEOUT_MILLIS);
-        coordinator.addPartitions(producer, missing.keySet());
-        missing.values().removeIf(Deque::isEmpty);
+        ProducerIdentity producer =
+                coordinator.incrementEpoch(status.getIdentity(), TransactionStatus.REPAIR_TIMEOUT_MILLIS);
+        coordinator.addPartitions(producer, partitions);
         var _ = new BatchSender(session, producer).sendBatches(missing);
         var _ = coordinator.commitTransaction(producer);
     }

@@ -1,6 +1,7 @@
 package io.bullpen.kafka.producer;
 
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.kafka.batch.ProducerIdentity;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -35,6 +36,15 @@ record TransactionStatus(
                 partitions,
                 response.transactionStartTimeMs(),
                 response.transactionTimeoutMs());
+    }
+
+    /** Returns the current epoch, which ending a transaction with the legacy protocol does not change. */
+    ProducerIdentity getIdentity() {
+        return new ProducerIdentity(transactionalId, producerId, epoch, /* legacyProtocol= */ true);
+    }
+
+    boolean hasEnded() {
+        return !isOpen() && !isCommitting() && !isAborting();
     }
 
     boolean isOpen() {

@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
@@ -50,21 +52,28 @@ public final class WriterFencer {
     private void fencePending(Set<String> pendingIds) {
         var coordinators = TransactionCoordinatorClient.findCoordinators(session, List.copyOf(pendingIds));
         List<TransactionStatus> statuses = new TransactionInspector(session).describeTransactions(coordinators);
-        repairer.prepareAborts(
-                statuses.stream().filter(TransactionStatus::isOpen).toList());
-        repairer.repairTransactions(
-                statuses.stream().filter(TransactionStatus::isAborted).toList());
-        statuses.stream()
-                .filter(TransactionStatus::isAborting)
-                .forEach(status -> coordinators.remove(status.transactionalId()));
-        incrementEpochs(coordinators, pendingIds);
-        if (!pendingIds.isEmpty()) {
-            throw Errors.NOT_COORDINATOR.exception("the transactions of " + pendingIds + " are still being aborted");
+        if (statuses.stream().allMatch(TransactionStatus::hasEnded)) {
+            repairer.repairTransactions(statuses);
+            incrementEpochs(coordinators, pendingIds::remove);
+            return;
         }
+        List<TransactionStatus> open =
+                statuses.stream().filter(TransactionStatus::isOpen).toList();
+        repairer.prepareAborts(open);
+        // Those that are committing get a new epoch too, so that their writers cannot begin another transaction.
+        coordinators
+                .keySet()
+                .retainAll(statuses.stream()
+                        .filter(status -> status.isOpen() || status.isCommitting())
+                        .map(TransactionStatus::transactionalId)
+                        .collect(Collectors.toSet()));
+        incrementEpochs(coordinators, _ -> {});
+        // Unlike a busy transaction, this failure makes the next lookup ask another broker.
+        throw Errors.NOT_COORDINATOR.exception("the transactions of " + pendingIds + " have not all ended");
     }
 
     /** For an open transaction, the coordinator starts to abort it and reports a retriable error. */
-    private void incrementEpochs(Map<String, Node> coordinatorsById, Set<String> pendingIds) {
+    private void incrementEpochs(Map<String, Node> coordinatorsById, Consumer<String> successListener) {
         Map<String, BrokerCall> callsById = new LinkedHashMap<>();
         coordinatorsById.forEach((id, broker) ->
                 callsById.put(id, new BrokerCall(broker, TransactionCoordinatorClient.buildInitRequest(id))));
@@ -73,7 +82,7 @@ public final class WriterFencer {
         callsById.forEach((id, call) -> {
             try {
                 call.getResponse(InitProducerIdResponse.class).error().maybeThrow();
-                pendingIds.remove(id);
+                successListener.accept(id);
             } catch (RetriableException e) {
                 failures.add(e);
             }

@@ -48,8 +48,11 @@ public record OffsetLister(BrokerSession session, String topic) {
                     loadPartitions().stream().limit(timestampsMillis.size()).toList();
             confirmLeaders(session, partitions);
             // Negative timestamps have special meanings in the request.
-            var offsets =
-                    listOffsets(session, partitions, partition -> Math.max(0, timestampsMillis.get(partition.index())));
+            var offsets = listOffsets(
+                    session,
+                    partitions,
+                    partition -> Math.max(0, timestampsMillis.get(partition.index())),
+                    IsolationLevel.READ_UNCOMMITTED);
             return partitions.stream()
                     .map(partition -> Objects.requireNonNull(offsets.get(partition)))
                     .map(offset -> offset == ListOffsetsResponse.UNKNOWN_OFFSET ? Long.MAX_VALUE : offset)
@@ -72,13 +75,26 @@ public record OffsetLister(BrokerSession session, String topic) {
         }
     }
 
+    /** Makes one attempt to find those of the loaded {@code partitions} that have an open transaction. */
+    public static List<LogPartition> selectUnstablePartitions(BrokerSession session, List<LogPartition> partitions) {
+        var stableEnds = listOffsets(
+                session, partitions, _ -> ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
+        var ends = listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+        return partitions.stream()
+                .filter(partition -> !Objects.equals(stableEnds.get(partition), ends.get(partition)))
+                .toList();
+    }
+
     /** Asks the loaded leaders of {@code partitions}, all at once, for the offsets at {@code timestamp}. */
     static Map<LogPartition, Long> listOffsets(BrokerSession session, List<LogPartition> partitions, long timestamp) {
-        return listOffsets(session, partitions, _ -> timestamp);
+        return listOffsets(session, partitions, _ -> timestamp, IsolationLevel.READ_UNCOMMITTED);
     }
 
     private static Map<LogPartition, Long> listOffsets(
-            BrokerSession session, List<LogPartition> partitions, ToLongFunction<LogPartition> timestamps) {
+            BrokerSession session,
+            List<LogPartition> partitions,
+            ToLongFunction<LogPartition> timestamps,
+            IsolationLevel isolation) {
         Map<Node, Map<String, ListOffsetsTopic>> requests = new LinkedHashMap<>();
         for (LogPartition partition : partitions) {
             PartitionLeader leader = session.getMetadata().getLeader(partition);
@@ -93,8 +109,7 @@ public record OffsetLister(BrokerSession session, String topic) {
         List<BrokerCall> calls = new ArrayList<>();
         requests.forEach((broker, topics) -> calls.add(new BrokerCall(
                 broker,
-                ListOffsetsRequest.Builder.forConsumer(true, IsolationLevel.READ_UNCOMMITTED)
-                        .setTargetTimes(List.copyOf(topics.values())))));
+                ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(List.copyOf(topics.values())))));
         session.getClient().executeCalls(calls);
         Map<LogPartition, Long> offsets = new HashMap<>();
         for (BrokerCall call : calls) {

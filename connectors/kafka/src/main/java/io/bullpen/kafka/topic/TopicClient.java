@@ -3,6 +3,7 @@ package io.bullpen.kafka.topic;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.MissingPartitionException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,17 @@ public record TopicClient(BrokerSession session, String topic) {
                     new TopicDurability(replicaCount, settings)
                             .listMissingSafeguards(response.brokers().size())));
         });
+    }
+
+    /** Returns no value only if the topic stays missing for as long as brokers may take to learn of a new one. */
+    public Optional<TopicDescription> awaitTopic() {
+        try {
+            return Optional.of(session.callWithRetries(() -> describeTopic()
+                    .orElseThrow(() ->
+                            new MissingPartitionException(topic, "topic \"%s\" does not exist".formatted(topic)))));
+        } catch (MissingPartitionException _) {
+            return Optional.empty();
+        }
     }
 
     /** Returns false if the topic does not exist. */

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -29,29 +31,39 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes existing topics safe, in rounds that each compare them with the expected state. Its methods block. */
-public record TopicCorrector(Admin admin, String prefix, Function<String, Map<String, String>> requiredSettings) {
+/** Changes existing topics, in rounds that each compare them with the expected state. Its methods block. */
+public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
     private static final Logger LOG = LoggerFactory.getLogger(TopicCorrector.class);
     private static final int POLL_MILLIS = 500;
 
-    /** Returns when nothing is left to correct. */
-    public void correctTopics() {
+    /** Returns when the topics are durable and have their {@code requiredSettings}. */
+    public void correctTopics(Function<String, Map<String, String>> requiredSettings) {
         while (true) {
             List<TopicDescription> topics = describeTopics();
             Collection<Node> brokers = awaitResult(
                             "list the brokers", admin.describeCluster().nodes())
                     .orElseThrow();
             // The safe settings depend on the number of replicas.
-            if (addReplicas(topics, brokers) && correctSettings(topics)) {
+            if (addReplicas(topics, brokers)
+                    && correctSettings(
+                            topics,
+                            (topic, settings) ->
+                                    listCorrections(topic, settings, requiredSettings.apply(topic.name())))) {
                 return;
             }
             MonotonicTime.INSTANCE.sleep(POLL_MILLIS);
         }
     }
 
+    public void applySettings(Map<String, String> expected) {
+        while (!correctSettings(describeTopics(), (_, settings) -> listDifferences(settings, expected))) {
+            MonotonicTime.INSTANCE.sleep(POLL_MILLIS);
+        }
+    }
+
     private List<TopicDescription> describeTopics() {
         List<String> names = awaitResult("list the topics", admin.listTopics().names()).orElseThrow().stream()
-                .filter(name -> name.startsWith(prefix))
+                .filter(topicFilter)
                 .toList();
         return admin.describeTopics(names).topicNameValues().values().stream()
                 .flatMap(description -> awaitResult("describe the topics", description).stream())
@@ -59,14 +71,16 @@ public record TopicCorrector(Admin admin, String prefix, Function<String, Map<St
     }
 
     /** Returns true if no topic needed a change. */
-    private boolean correctSettings(List<TopicDescription> topics) {
+    private boolean correctSettings(
+            List<TopicDescription> topics,
+            BiFunction<TopicDescription, Map<String, String>, Map<String, String>> correctionFinder) {
         var configurations = admin.describeConfigs(
                         topics.stream().map(TopicCorrector::getResource).toList())
                 .values();
         Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
         for (TopicDescription topic : topics) {
             awaitResult("describe the topics", Objects.requireNonNull(configurations.get(getResource(topic))))
-                    .map(configuration -> listCorrections(topic, configuration))
+                    .map(configuration -> correctionFinder.apply(topic, readSettings(configuration)))
                     .filter(corrections -> !corrections.isEmpty())
                     .ifPresent(corrections -> changes.put(getResource(topic), buildOperations(topic, corrections)));
         }
@@ -83,21 +97,29 @@ public record TopicCorrector(Admin admin, String prefix, Function<String, Map<St
         return correct;
     }
 
-    private Map<String, String> listCorrections(TopicDescription topic, Config configuration) {
-        Map<String, String> settings = configuration.entries().stream()
+    private static Map<String, String> readSettings(Config configuration) {
+        return configuration.entries().stream()
                 .filter(entry -> TopicDurability.isConfigured(entry.name(), entry.value(), entry.isDefault()))
                 .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value));
+    }
+
+    private static Map<String, String> listCorrections(
+            TopicDescription topic, Map<String, String> settings, Map<String, String> required) {
         int replicaCount = topic.partitions().stream()
                 .mapToInt(partition -> partition.replicas().size())
                 .min()
                 .orElseThrow();
         Map<String, String> corrections = new TopicDurability(replicaCount, settings).listCorrections();
-        requiredSettings.apply(topic.name()).forEach((name, value) -> {
-            if (!value.equals(settings.getOrDefault(name, value))) {
-                corrections.put(name, value);
-            }
-        });
+        corrections.putAll(listDifferences(settings, required));
         return corrections;
+    }
+
+    /** Returns the {@code expected} settings for which the cluster shows another value. */
+    private static Map<String, String> listDifferences(Map<String, String> settings, Map<String, String> expected) {
+        Map<String, String> differences = new HashMap<>(expected);
+        differences.keySet().retainAll(settings.keySet());
+        differences.entrySet().removeAll(settings.entrySet());
+        return differences;
     }
 
     /** Omits a minimum of in-sync replicas that would stop writes until new replicas have copied the topic. */

@@ -11,6 +11,9 @@ public interface LogReader extends AutoCloseable {
      */
     CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis);
 
+    /** Returns true if the log answers this reader, but a quota delays its fetches. Any thread may call it. */
+    boolean isThrottled();
+
     @Override
     void close();
 }

@@ -18,6 +18,9 @@ public interface LogService extends AutoCloseable {
 
     CompletableFuture<Optional<TopicDescription>> describeTopic(String topic);
 
+    /** Like {@link #describeTopic}, but waits a few seconds for a missing topic, which may have just been created. */
+    CompletableFuture<Optional<TopicDescription>> awaitTopic(String topic);
+
     /** Returns the offsets of each partition of {@code topic}, by partition index. */
     CompletableFuture<List<OffsetRange>> listOffsets(String topic);
 

@@ -14,6 +14,12 @@ public interface LogWriter extends AutoCloseable {
      */
     CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks);
 
+    /** Commits a transaction without records, which extends {@code partition} by one offset. No byte quota delays it. */
+    CompletableFuture<Void> commitMarker(LogPartition partition);
+
+    /** Returns the time for which a quota would delay the next {@link #commit}. Any thread may call it. */
+    long getThrottleMillis();
+
     /** Releases the writer without blocking, and without aborting a transaction. */
     @Override
     void close();

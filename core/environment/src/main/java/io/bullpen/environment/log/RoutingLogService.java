@@ -28,6 +28,11 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<Optional<TopicDescription>> awaitTopic(String topic) {
+        return routeCall(topic, LogService::awaitTopic);
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return routeCall(topic, LogService::listOffsets);
     }
@@ -123,6 +128,11 @@ public final class RoutingLogService implements LogService {
                     ? routeCall(
                             topic, (log, name) -> fetchFrom(log, replaceTopic(requests, topic, name), maxWaitMillis))
                     : fetchFrom(home, requests, maxWaitMillis);
+        }
+
+        @Override
+        public synchronized boolean isThrottled() {
+            return readers.values().stream().anyMatch(LogReader::isThrottled);
         }
 
         @Override

@@ -43,6 +43,11 @@ public final class FallbackReader implements LogReader {
     }
 
     @Override
+    public boolean isThrottled() {
+        return reader.isThrottled();
+    }
+
+    @Override
     public void close() {
         reader.close();
     }

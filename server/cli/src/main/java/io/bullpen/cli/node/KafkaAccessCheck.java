@@ -2,18 +2,23 @@ package io.bullpen.cli.node;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.Durations;
 import io.bullpen.cluster.coordinator.SystemTopics;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.KafkaLogService;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /**
  * Finds a missing permission or broker feature at start-up, and not when a statement or a failover first needs it. It
@@ -30,6 +35,28 @@ final class KafkaAccessCheck {
             description = "What to do with existing topics of Bullpen whose settings can lose data: correct or keep.")
     private UnsafeTopicAction unsafeTopicAction = UnsafeTopicAction.CORRECT;
 
+    @Option(
+            names = "--side-output-retention",
+            paramLabel = "DURATION",
+            converter = RetentionConverter.class,
+            description =
+                    "How long Kafka keeps late, rejected and error records, or unlimited. Default: unchanged, at first unlimited.")
+    private @Nullable Long sideOutputRetentionMillis;
+
+    /** Returns the value of Kafka's {@code retention.ms}. */
+    static final class RetentionConverter implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            long retentionMillis = text.equals("unlimited")
+                    ? -1
+                    : Durations.parseDuration(text).toMillis();
+            if (retentionMillis == 0) {
+                throw new TypeConversionException("use a positive duration, or unlimited");
+            }
+            return retentionMillis;
+        }
+    }
+
     private enum UnsafeTopicAction {
         CORRECT,
         KEEP
@@ -44,7 +71,8 @@ final class KafkaAccessCheck {
                 .thenCompose(_ ->
                         log.checkPermissions(namespace.getCatalogPartition().topic()))
                 .thenCompose(_ -> log.openWriter(namespace.prefix() + ".access-check"))
-                .thenAccept(LogWriter::close);
+                .thenAccept(LogWriter::close)
+                .thenCompose(_ -> setSideOutputRetention(log, namespace));
         CompletableFuture<Void> correction =
                 access.exceptionally(_ -> null).thenCompose(_ -> correctTopics(log, namespace));
         var _ = correction.thenCompose(_ -> checkTransactionTopic(log)).whenComplete((_, _) -> log.close());
@@ -56,6 +84,13 @@ final class KafkaAccessCheck {
         awaitUnlessDegraded(
                 timedCorrection,
                 "make that change to Bullpen's topics yourself, grant the permission, or accept the risk of data loss with --unsafe-topics keep");
+    }
+
+    private CompletableFuture<Void> setSideOutputRetention(KafkaLogService log, Namespace namespace) {
+        return sideOutputRetentionMillis == null
+                ? CompletableFuture.allOf()
+                : log.configureTopics(
+                        namespace::isSideOutputTopic, Map.of("retention.ms", sideOutputRetentionMillis.toString()));
     }
 
     /** Repeats the correction until Kafka completes or refuses it. */

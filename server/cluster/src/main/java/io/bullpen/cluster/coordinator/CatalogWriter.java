@@ -4,14 +4,13 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
-import io.bullpen.data.EncodedRecords;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.RecordChunk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The leader's writer. All leaders use one transactional ID, so opening it fences the predecessor. Any failure ends
@@ -21,17 +20,16 @@ final class CatalogWriter {
     private final Scope term;
     private final CatalogLog catalogLog;
     private final LogWriter writer;
-    private final RecordChunk leaseRecord;
+    private final LogPartition leasePartition;
     private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> lastRenewal = lastCommit;
+    private CompletableFuture<Void> lastChunk = CompletableFuture.allOf();
 
     CatalogWriter(Scope term, CatalogLog catalogLog, LogWriter writer, Namespace namespace) {
         this.term = term;
         this.catalogLog = catalogLog;
         this.writer = writer;
-        ByteWriter record = new ByteWriter();
-        EncodedRecords.appendRecord(record, null, ByteSlice.EMPTY);
-        leaseRecord = new RecordChunk(namespace.getLeasePartition(), record.toSlice());
+        leasePartition = namespace.getLeasePartition();
     }
 
     Catalog getCatalog() {
@@ -58,13 +56,25 @@ final class CatalogWriter {
     /** Shows the standbys that this leader can still write. Renewals do not queue, so slow ones starve nothing. */
     void renewLease() {
         if (lastRenewal.isDone()) {
-            lastRenewal = commitChunk(leaseRecord);
+            lastRenewal = enqueueCommit(() -> writer.commitMarker(leasePartition));
         }
     }
 
+    /** Waits for a quota outside the queue, because a standby would take over while the lease renewals wait too. */
     CompletableFuture<Void> commitChunk(RecordChunk chunk) {
+        long throttleMillis = writer.getThrottleMillis();
+        if (throttleMillis > 0 || !lastChunk.isDone()) {
+            CompletableFuture<Void> elapsed = new CompletableFuture<>();
+            term.whenDone(lastChunk, _ -> term.schedule(throttleMillis, () -> elapsed.complete(null)));
+            return elapsed.thenCompose(_ -> commitChunk(chunk));
+        }
+        lastChunk = enqueueCommit(() -> writer.commit(List.of(chunk)));
+        return lastChunk;
+    }
+
+    private <T> CompletableFuture<Void> enqueueCommit(Supplier<CompletableFuture<T>> commit) {
         CompletableFuture<Void> committed = new CompletableFuture<>();
-        term.whenDone(lastCommit.thenCompose(_ -> writer.commit(List.of(chunk))), _ -> committed.complete(null));
+        term.whenDone(lastCommit.thenCompose(_ -> commit.get()), _ -> committed.complete(null));
         lastCommit = committed;
         return committed;
     }

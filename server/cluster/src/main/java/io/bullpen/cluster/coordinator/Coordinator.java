@@ -177,8 +177,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         Scope newTerm = new Scope(environment.scheduler(), failure -> retryLater(failure, this::pollLease));
         term = newTerm;
         newTerm.addCloseAction(() -> leader = null);
-        CompletableFuture<LogWriter> opened =
-                environment.log().openWriter(environment.namespace().getCatalogWriterId());
+        CompletableFuture<LogWriter> opened = CatalogLog.openWriter(environment.log(), environment.namespace());
         newTerm.whenDone(newTerm.adoptResource(opened, LogWriter::close), logWriter -> {
             CatalogWriter writer = new CatalogWriter(newTerm, catalogLog, logWriter, environment.namespace());
             writer.renewLease();
@@ -214,8 +213,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new StorageCollector(environment, writer, this::getStatus, newTerm).start();
     }
 
+    /** Also retries a refusal, which after the checks at start-up is usually a failure of an authentication service. */
     private void retryLater(Throwable failure, Runnable action) {
-        if (!(failure instanceof LogException cause) || cause.getReason() == LogException.Reason.REFUSED) {
+        if (!(failure instanceof LogException)) {
             scope.fail(failure);
             return;
         }

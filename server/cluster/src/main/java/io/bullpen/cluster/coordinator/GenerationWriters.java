@@ -10,6 +10,7 @@ import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Operations on the transactional writers of a dataflow's last active generation. */
@@ -24,8 +25,11 @@ record GenerationWriters(LogService log, Namespace namespace) {
                 .map(LogPartition::topic);
         Stream<String> resultTopics =
                 catalog.listQueries(dataflow.id()).stream().map(QueryEntry::topic);
-        List<String> topics =
-                Stream.concat(sharedTopics, resultTopics).distinct().toList();
+        List<String> topics = Stream.of(
+                        sharedTopics, resultTopics, Stream.of(namespace.getCheckpointTopic(dataflow.id())))
+                .flatMap(Function.identity())
+                .distinct()
+                .toList();
         return log.fenceWriters(listWriterIds(dataflow), topics);
     }
 

@@ -68,7 +68,7 @@ final class Membership {
         }
         boolean advanced = heartbeat.catalogVersion() > member.heartbeat.catalogVersion();
         boolean current = heartbeat.catalogVersion() >= catalogVersion && heartbeat.connectedToLog();
-        if (joined || advanced || current || !leaderConnectedToLog) {
+        if (joined || advanced || current || heartbeat.throttled() || !leaderConnectedToLog) {
             member.catalogProgressMillis = nowMillis;
         }
         member.heartbeat = heartbeat;

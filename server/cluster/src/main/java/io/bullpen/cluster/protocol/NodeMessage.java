@@ -19,6 +19,7 @@ public sealed interface NodeMessage {
      * Tells the leader that a worker is alive, and what it runs.
      *
      * @param connectedToLog true if a fetch of the catalog has succeeded recently
+     * @param throttled true if the log answers, but a quota delays the fetches of the catalog
      * @param draining true if the worker wants to exit once it has no task
      * @param failures the active generations in which a task of this worker has failed
      */
@@ -26,6 +27,7 @@ public sealed interface NodeMessage {
             WorkerIdentity worker,
             long catalogVersion,
             boolean connectedToLog,
+            boolean throttled,
             boolean draining,
             List<TaskStatus> tasks,
             List<GenerationFailure> failures)

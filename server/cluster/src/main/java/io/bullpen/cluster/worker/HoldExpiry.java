@@ -73,7 +73,7 @@ final class HoldExpiry {
 
     private CompletableFuture<Void> endHold(long version) {
         LOGGER.warn("No coordinator leads; ending the hold at catalog version {}", version);
-        return log.openWriter(namespace.getCatalogWriterId())
+        return CatalogLog.openWriter(log, namespace)
                 .thenComposeAsync(
                         writer -> catalogLog
                                 .readToEnd()

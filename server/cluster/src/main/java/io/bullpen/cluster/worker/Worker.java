@@ -255,6 +255,7 @@ public final class Worker implements AutoCloseable {
                             identity,
                             catalog.version(),
                             catalogLog.isConnected(),
+                            catalogLog.isThrottled(),
                             draining,
                             statuses,
                             List.copyOf(failuresByDataflow.values())));

@@ -23,7 +23,7 @@ abstract class MembershipFixture {
     static NodeMessage.Heartbeat createHeartbeat(
             String id, long incarnation, boolean draining, List<NodeMessage.GenerationFailure> failures) {
         return new NodeMessage.Heartbeat(
-                new NodeMessage.WorkerIdentity(id, incarnation, id, 1), 0, true, draining, List.of(), failures);
+                new NodeMessage.WorkerIdentity(id, incarnation, id, 1), 0, true, false, draining, List.of(), failures);
     }
 
     void runHeartbeats(int durationMillis) {

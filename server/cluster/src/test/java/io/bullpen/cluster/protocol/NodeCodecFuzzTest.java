@@ -35,6 +35,7 @@ class NodeCodecFuzzTest {
                         9,
                         true,
                         false,
+                        false,
                         List.of(),
                         List.of(new NodeMessage.GenerationFailure(1, 2, "failed", false, List.of("peer:3")))));
 

@@ -56,11 +56,16 @@ final class OutputTopics {
                         : context.log().createTopic(entry.topic(), entry.query().partitionCount(), configuration));
     }
 
+    /** All side outputs have one retention, which Kafka stores as that of the error topic. */
     static CompletableFuture<List<Void>> createSideOutputs(ChangeContext context, String table) {
-        return Futures.collectAll(listSideOutputs(context.namespace(), table).stream()
-                .map(topic -> deleteIfEmpty(context, topic, Statement.ObjectKind.TABLE, table)
-                        .thenCompose(_ -> context.log().createTopic(topic, 1, buildConfiguration(UNLIMITED_RETENTION))))
-                .toList());
+        return context.log()
+                .describeTopic(context.namespace().getErrorPartition().topic())
+                .thenApply(errors -> buildConfiguration(
+                        errors.map(TopicDescription::retentionMillis).orElse(UNLIMITED_RETENTION)))
+                .thenCompose(configuration -> Futures.collectAll(listSideOutputs(context.namespace(), table).stream()
+                        .map(topic -> deleteIfEmpty(context, topic, Statement.ObjectKind.TABLE, table)
+                                .thenCompose(_ -> context.log().createTopic(topic, 1, configuration)))
+                        .toList()));
     }
 
     /** Deletes the output topics of the dropped object that {@code statement} names. */

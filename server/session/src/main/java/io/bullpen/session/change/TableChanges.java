@@ -53,7 +53,7 @@ final class TableChanges {
             case StreamTable declared -> {
                 StreamTable table = bindCluster(declared);
                 yield context.log()
-                        .describeTopic(table.topic())
+                        .awaitTopic(table.topic())
                         .thenApply(topic -> topic.orElseThrow(() -> createMissingTopicError(declared)))
                         .thenComposeAsync(
                                 topic -> completeTable(table, statement.pending(), topic)

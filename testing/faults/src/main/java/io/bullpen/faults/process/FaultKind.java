@@ -26,6 +26,9 @@ enum FaultKind {
     KILL_CLUSTER,
     ADD_PARTITIONS,
     IDLE_PARTITION,
+    FETCH_QUOTA,
+    PRODUCE_QUOTA,
+    REQUEST_QUOTA,
     FILL_BROKER_DISK,
     ISOLATE_WORKER,
     ISOLATE_LEADER,
@@ -45,6 +48,11 @@ enum FaultKind {
     /** Returns true if output must resume before the fault is repaired. */
     boolean allowsOutput() {
         return this != KILL_CLUSTER;
+    }
+
+    /** Returns true if output must be current again before the fault is repaired. */
+    boolean allowsCatchUp() {
+        return allowsOutput() && !EnumSet.range(FETCH_QUOTA, REQUEST_QUOTA).contains(this);
     }
 
     /** Returns true if statements must succeed again before the fault is repaired. */

@@ -73,8 +73,10 @@ final class FaultSchedule {
         if (kind.allowsStatements()) {
             awaitStatement();
         }
-        if (kind.allowsOutput()) {
+        if (kind.allowsCatchUp()) {
             awaitOutput();
+        } else if (kind.allowsOutput()) {
+            observer.awaitOutput();
         }
         injector.log().accept("  repairing");
         long repairMillis = System.currentTimeMillis();

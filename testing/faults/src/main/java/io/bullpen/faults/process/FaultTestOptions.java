@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The settings of one run. */
@@ -56,6 +57,14 @@ final class FaultTestOptions {
             paramLabel = "OPTION",
             description = "A JVM option for every node. May be repeated.")
     List<String> javaOptions = new ArrayList<>();
+
+    @Option(
+            names = "--kafka-libraries",
+            paramLabel = "DIRECTORY",
+            description =
+                    "Run unmodified brokers from the result of scripts/download-kafka, instead of the bundled ones.")
+    @Nullable
+    Path kafkaLibraries;
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "Use free ports from this one upward.")
     int basePort = 20_000;

@@ -13,9 +13,12 @@ final class SystemCommand {
 
     /** Runs the space-separated {@code words} followed by {@code paths}, without a shell. */
     static void runCommand(String words, Path... paths) throws IOException, InterruptedException {
-        List<String> command = Stream.concat(
+        runCommand(Stream.concat(
                         Arrays.stream(words.split(" ")), Arrays.stream(paths).map(Path::toString))
-                .toList();
+                .toList());
+    }
+
+    static void runCommand(List<String> command) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {

@@ -1,5 +1,6 @@
 package io.bullpen.faults.process;
 
+import io.bullpen.cli.BullpenCommand;
 import io.bullpen.console.HealthReport;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
@@ -68,6 +69,11 @@ final class TestCluster implements Closeable {
 
     String getBootstrapServers() {
         return bootstrapServers.toString();
+    }
+
+    /** Returns the trades per second of which each broker leads the partitions. */
+    long getRatePerBroker() {
+        return Math.ceilDiv(options.rate, BROKER_COUNT);
     }
 
     List<String> listSqlUrls() {
@@ -147,6 +153,9 @@ final class TestCluster implements Closeable {
             hosts.add(sandbox.createHost());
             quorum.add("%d@%s:%d".formatted(index + 1, hosts.getLast().address(), controllerPorts[index]));
         }
+        List<String> program = options.kafkaLibraries == null
+                ? List.of(BullpenCommand.class.getName(), "broker", "--insecure")
+                : List.of(StockBroker.class.getName(), "--libraries=" + options.kafkaLibraries);
         for (int index = 0; index < BROKER_COUNT; index++) {
             int port = allocatePort();
             bootstrapServers.add(hosts.get(index).address() + ":" + port);
@@ -155,13 +164,14 @@ final class TestCluster implements Closeable {
                     hosts.get(index),
                     options.directory,
                     listJavaOptions("1g", "warn"),
-                    List.of(
-                            "broker",
-                            "--id=" + (index + 1),
-                            "--port=" + port,
-                            "--controller-port=" + controllerPorts[index],
-                            "--insecure",
-                            "--quorum=" + quorum)));
+                    Stream.concat(
+                                    program.stream(),
+                                    Stream.of(
+                                            "--id=" + (index + 1),
+                                            "--port=" + port,
+                                            "--controller-port=" + controllerPorts[index],
+                                            "--quorum=" + quorum))
+                            .toList()));
         }
     }
 
@@ -177,6 +187,7 @@ final class TestCluster implements Closeable {
 
     private TestNode createEngineNode(String id, Sandbox.Host host, String heapSize, List<String> roleArguments) {
         List<String> arguments = new ArrayList<>(roleArguments);
+        arguments.addFirst(BullpenCommand.class.getName());
         arguments.add("--credentials=" + credentialsDirectory);
         arguments.addAll(
                 List.of("--id=" + id, "--port=" + allocatePort(), "--kafka=" + bootstrapServers, "--kafka-timeout=5m"));

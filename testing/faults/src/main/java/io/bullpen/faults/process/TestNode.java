@@ -1,6 +1,5 @@
 package io.bullpen.faults.process;
 
-import io.bullpen.cli.BullpenCommand;
 import io.bullpen.cli.local.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ final class TestNode {
     /** Null while the test keeps the node stopped. */
     private @Nullable Process process;
 
+    /** The first of {@code arguments} is the main class. */
     TestNode(String id, Sandbox.Host host, Path directory, List<String> javaOptions, List<String> arguments) {
         this.id = id;
         this.host = host;
@@ -34,7 +34,6 @@ final class TestNode {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+ExitOnOutOfMemoryError"));
         command.addAll(javaOptions);
-        command.add(BullpenCommand.class.getName());
         command.addAll(arguments);
         command.addAll(List.of(
                 "--host=" + host.address(),

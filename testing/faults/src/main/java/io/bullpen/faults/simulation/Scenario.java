@@ -164,6 +164,9 @@ public final class Scenario {
 
     private void runFaults(int faultCount) {
         scheduleRandomly(faultCount, this::injectFault);
+        scheduleRandomly(
+                random.nextInt(2),
+                () -> cluster.getLog().throttleClients(random.nextInt(1, MAX_FAULT_MILLIS), MAX_FAULT_MILLIS));
         simulator.runFor(DURATION_MILLIS + MAX_FAULT_MILLIS);
         cluster.listNodes().forEach(cluster::restartNode);
     }

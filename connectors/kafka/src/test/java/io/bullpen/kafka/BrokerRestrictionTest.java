@@ -1,0 +1,108 @@
+package io.bullpen.kafka;
+
+import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.TestRecord.encodeValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.broker.BrokerSettings;
+import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.OffsetRange;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.server.policy.CreateTopicPolicy;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The broker stores records uncompressed, and limits topic settings as managed services do. */
+@Timeout(120)
+public class BrokerRestrictionTest {
+    private static TestCluster cluster;
+
+    /** Kafka creates it by its name. */
+    public static final class TopicPolicy implements CreateTopicPolicy {
+        @Override
+        public void validate(RequestMetadata request) {
+            Map<String, String> settings = request.configs();
+            if (!request.topic().startsWith("__")
+                    && (settings.containsKey("unclean.leader.election.enable")
+                            || Long.parseLong(settings.getOrDefault("segment.bytes", "1073741824")) < 50 << 20
+                            || Long.parseLong(settings.getOrDefault("max.message.bytes", "0")) > 2_097_164
+                            || "1".equals(settings.get("retention.ms")))) {
+                throw new PolicyViolationException("this service does not allow " + settings);
+            }
+        }
+
+        @Override
+        public void configure(Map<String, ?> properties) {}
+
+        @Override
+        public void close() {}
+    }
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster = new TestCluster(List.of(BrokerSettings.forLoopback(directory, 1)
+                .getFirst()
+                .withProperties(Map.of(
+                        "compression.type",
+                        "uncompressed",
+                        "create.topic.policy.class.name",
+                        TopicPolicy.class.getName()))));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void createsATopicWithTheNearestPermittedSettings() throws Exception {
+        cluster.log
+                .createTopic("positions", 1, Map.of("segment.bytes", "4194304", "retention.ms", "-1"))
+                .join();
+        assertThat(cluster.readSettings("positions"))
+                .containsEntry("segment.bytes", "67108864")
+                .containsEntry("max.message.bytes", "2097152")
+                .containsEntry("retention.ms", "-1");
+    }
+
+    @Test
+    void neverChangesARequestedRetention() {
+        assertFails(
+                cluster.log.createTopic("brief", 1, Map.of("retention.ms", "1")),
+                Reason.REFUSED,
+                "brief",
+                "retention.ms=1");
+    }
+
+    @Test
+    void splitsBatchesThatAreTooLargeOnceUncompressed() {
+        LogPartition partition = cluster.createPartition("results");
+        List<String> values = IntStream.range(0, 30_000)
+                .mapToObj(index -> index + "x".repeat(500))
+                .toList();
+        LogWriter writer = cluster.log.openWriter("results").join();
+        for (long start : List.of(0L, 30_001L)) {
+            assertThat(writer.commit(List.of(encodeValues(partition, values))).join())
+                    .containsEntry(partition, new OffsetRange(start, start + values.size()));
+        }
+        assertThat(cluster.readValues(partition))
+                .isEqualTo(Collections.nCopies(2, values).stream()
+                        .flatMap(List::stream)
+                        .toList());
+        assertThatThrownBy(writer.commit(List.of(encodeValues(partition, List.of("small", "x".repeat(3 << 20)))))::join)
+                .cause()
+                .hasFieldOrPropertyWithValue("reason", Reason.REFUSED)
+                .hasFieldOrPropertyWithValue("topic", "results");
+    }
+}
