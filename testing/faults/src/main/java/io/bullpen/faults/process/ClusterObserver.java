@@ -85,7 +85,7 @@ final class ClusterObserver implements AutoCloseable {
         for (TopicDescription topic : topics) {
             if (topic.name().equals(sourceTopic)) {
                 sourceConsumer.followTopic(topic.name(), topic.partitions().size());
-            } else if (topic.name().matches(OUTPUT_TOPICS)) {
+            } else if (topic.name().matches(OUTPUT_TOPICS) && !topic.name().contains(QueryFaults.NAME_PREFIX)) {
                 outputConsumer.followTopic(topic.name(), topic.partitions().size());
             }
         }

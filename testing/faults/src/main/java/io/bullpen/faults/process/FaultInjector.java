@@ -70,6 +70,8 @@ record FaultInjector(
             case KILL_WORKER_THEN_LEADER -> killDuringRecovery(worker, leader);
             case KILL_WORKER_THEN_BROKER -> killDuringRecovery(worker, broker);
             case KILL_CLUSTER -> injectIntoAll(cluster.listNodes(), TestNode::kill);
+            case DELETE_RESULT_TOPIC -> new QueryFaults(cluster, log).deleteResultTopic();
+            case PAUSE_WORKER_THEN_DROP_QUERY -> new QueryFaults(cluster, log).pauseThenDropQuery(worker);
             case ADD_PARTITIONS -> {
                 feed.addPartitions(random.nextInt(1, 3));
                 yield Repair.NONE;
