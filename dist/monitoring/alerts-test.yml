@@ -78,6 +78,9 @@ tests:
       - { series: 'bullpen_source_start_offset{table="healthy"}', values: 0+10x15 }
       - { series: 'bullpen_source_needed_offset{table="healthy"}', values: 990+10x15 }
       - { series: 'bullpen_source_end_offset{table="healthy"}', values: 1000+10x15 }
+      - { series: 'bullpen_source_start_offset{table="quiet"}', values: 1000+0x15 }
+      - { series: 'bullpen_source_needed_offset{table="quiet"}', values: 990+0x15 }
+      - { series: 'bullpen_source_end_offset{table="quiet"}', values: 1000+0x15 }
     alert_rule_test:
       - alertname: BullpenOffsetsNearRetention
         eval_time: 15m

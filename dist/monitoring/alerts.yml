@@ -104,7 +104,8 @@ groups:
         expr: |
           min by (job, table, dataflow) (
             (bullpen_source_needed_offset - bullpen_source_start_offset)
-              / (bullpen_source_end_offset - bullpen_source_start_offset))
+              / (bullpen_source_end_offset - bullpen_source_start_offset)
+              unless changes(bullpen_source_end_offset[10m]) == 0)
             < 0.25
         for: 10m
         labels:
