@@ -94,6 +94,31 @@ class BrokerFailureTest {
     }
 
     @Test
+    @Timeout(120)
+    void describesTopicThatLacksInSyncReplicas() throws InterruptedException {
+        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3))) {
+            cluster.log
+                    .createTopic("strict", 1, Map.of("min.insync.replicas", "3"))
+                    .join();
+            cluster.createPartition("tolerant");
+            cluster.awaitMetadata();
+            assertThat(cluster.log.describeTopic("strict").join().orElseThrow().inSync())
+                    .isTrue();
+
+            cluster.stopBroker(0);
+            while (cluster.log.describeTopic("strict").join().orElseThrow().inSync()) {
+                Thread.sleep(100);
+            }
+            assertThat(cluster.log
+                            .describeTopic("tolerant")
+                            .join()
+                            .orElseThrow()
+                            .inSync())
+                    .isTrue();
+        }
+    }
+
+    @Test
     void continuesAfterRestartAndDetectsLogThatLostItsEnd() throws IOException {
         List<BrokerSettings> settings = BrokerSettings.forLoopback(directory, 1);
         try (TestCluster cluster = new TestCluster(settings)) {

@@ -42,6 +42,7 @@ public final class SimulatedLog {
     private boolean authenticationAvailable = true;
     private long nextId;
     private long suspendedUntilMillis;
+    private long outOfSyncUntilMillis;
 
     private record Topic(String id, List<SimulatedPartition> partitions, boolean compacted) {}
 
@@ -136,6 +137,11 @@ public final class SimulatedLog {
     /** Delays all requests of clients for a time, as their retries do while a broker restarts. */
     public void suspendRequests(long durationMillis) {
         suspendedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Describes all topics as lacking in-sync replicas for a time. Requests still succeed. */
+    public void markOutOfSync(long durationMillis) {
+        outOfSyncUntilMillis = simulator.getElapsedMillis() + durationMillis;
     }
 
     /** Runs {@code request} now, or when requests are no longer suspended. */
@@ -261,7 +267,8 @@ public final class SimulatedLog {
                         !createTimeTopics.contains(name),
                         topic.compacted(),
                         retentionMillisByTopic.getOrDefault(name, -1L),
-                        missingSafeguards));
+                        missingSafeguards,
+                        simulator.getElapsedMillis() >= outOfSyncUntilMillis));
     }
 
     List<SimulatedPartition> getPartitions(String name) {

@@ -39,6 +39,11 @@ public record TopicClient(BrokerSession session, String topic) {
                     .mapToInt(partition -> partition.replicaNodes().size())
                     .min()
                     .orElseThrow();
+            int minInSyncCount = Math.min(
+                    replicaCount,
+                    Integer.parseInt(settings.getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "1")));
+            boolean inSync = metadata.partitions().stream()
+                    .allMatch(partition -> partition.isrNodes().size() >= minInSyncCount);
             return Optional.of(new TopicDescription(
                     metadata.topicId().toString(),
                     metadata.partitions().size(),
@@ -47,7 +52,8 @@ public record TopicClient(BrokerSession session, String topic) {
                             .contains(TopicConfig.CLEANUP_POLICY_COMPACT),
                     Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1")),
                     new TopicDurability(replicaCount, settings)
-                            .listMissingSafeguards(response.brokers().size())));
+                            .listMissingSafeguards(response.brokers().size()),
+                    inSync));
         });
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
  * @param compacted true if the broker removes a record when a later one has its key
  * @param retentionMillis the age at which the broker may delete a record, or -1 for no limit
  * @param missingSafeguards the settings, as {@code name=value}, without which a failure can lose acknowledged records
+ * @param inSync true if every partition has the in-sync replicas that it needs to accept records
  */
 public record TopicDescription(
         String id,
@@ -17,4 +18,5 @@ public record TopicDescription(
         boolean logAppendTime,
         boolean compacted,
         long retentionMillis,
-        List<String> missingSafeguards) {}
+        List<String> missingSafeguards,
+        boolean inSync) {}

@@ -9,6 +9,7 @@ import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,13 +54,19 @@ final class IdleMonitor {
 
     private void pollStream(StreamEntry stream, StreamState state) {
         if (state.listing.isDone()) {
+            String topic = stream.table().topic();
+            // Without enough in-sync replicas, Kafka lists offsets but refuses the producers' records.
+            CompletableFuture<Boolean> inSync = log.describeTopic(topic)
+                    .thenApply(found -> found.filter(TopicDescription::inSync).isPresent());
             CompletableFuture<List<OffsetRange>> listing =
-                    log.listOffsets(stream.table().topic());
+                    log.listOffsets(topic).thenCombine(inSync, (offsets, _) -> offsets);
             state.listing = listing;
             term.whenDone(
                     listing,
                     offsets -> {
-                        if (state.update.isDone()) {
+                        if (!inSync.join()) {
+                            state.partitions.restartTimeouts();
+                        } else if (state.update.isDone()) {
                             state.update = checkStream(stream, state.partitions, offsets);
                         }
                     },

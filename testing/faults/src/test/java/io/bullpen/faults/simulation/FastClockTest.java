@@ -167,6 +167,24 @@ class FastClockTest extends ClusterFixture {
                 .containsExactly(Long.MAX_VALUE);
     }
 
+    /** With 256 partitions, the search for the start time scans 1,024 records of each. */
+    @Test
+    void readsARowAfterTheStartThatPrecedesTheNewestRecords() {
+        log.ensureTopic("events", 256);
+        startClusterWithoutQuery("off");
+        appendEvent(0, -10_000);
+        for (int index = 0; index < 2000; index++) {
+            appendEvent(0, 0);
+            simulator.runFor(1);
+        }
+        execute("CREATE QUERY totals AS " + TOTALS);
+        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 01:00:00' FORCE");
+        simulator.runFor(15_000);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(1);
+    }
+
     private void appendFastEvent(long clockErrorMillis) {
         long timeMillis = simulator.getEpochMillis() + clockErrorMillis;
         String row = "{\"name\":\"fast\",\"event_time\":%d}".formatted(timeMillis);

@@ -24,6 +24,17 @@ class IdleTimeoutTest extends ClusterFixture {
     }
 
     @Test
+    void doesNotCountTheTimeWithoutEnoughInSyncReplicas() {
+        startCluster("4 s");
+        runFeed(5000);
+
+        log.markOutOfSync(9000);
+        resumeFeedAfter(9000 + RECONNECT_MILLIS);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
     void doesNotCountAPauseOfTheCoordinator() {
         startCluster("4 s");
         runFeed(5000);
