@@ -1,5 +1,6 @@
 package io.bullpen.cluster.coordinator;
 
+import java.util.HashMap;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
@@ -34,6 +35,7 @@ final class ArrivalRecorder {
     private final ClusterControl control;
     private final LogService log;
     private final Scope term;
+private final Map<StreamTable, CompletableFuture<Catalog>> updatesByTable = new HashMap<>();
 
     ArrivalRecorder(ClusterControl control, LogService log, Scope term) {
         this.control = control;
@@ -42,16 +44,15 @@ final class ArrivalRecorder {
     }
 
     void start() {
-        term.repeatWithDelay(POLL_MILLIS, () -> {
+        term.schedulePeriodically(POLL_MILLIS, () -> {
             Catalog catalog = control.getCatalog();
-            return Futures.collectAll(catalog.dataflows().values().stream()
+            updatesByTable.values().removeIf(CompletableFuture::isDone);
+catalog.dataflows().values().stream()
                     .filter(dataflow -> control.getStatus().listTasks(dataflow).stream()
                             .flatMap(task -> task.partitions().stream())
                             .anyMatch(reader -> isWaiting(catalog, dataflow.table(), reader)))
                     .map(dataflow -> catalog.getStream(dataflow.table()).table())
-                    .distinct()
-                    .map(this::recordBounds)
-                    .toList());
+                    .filter(table -> !updatesByTable.containsKey(table)).forEachOrdered(table -> updatesByTable.put(table, recordBounds(table)));
         });
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.coordinator;
 
+import java.util.Objects;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowChange;
@@ -195,8 +196,8 @@ final class DataflowMerger {
     /** The source needs no fence: its output up to the checkpoint is committed, and it starts no further step. */
     private CompletableFuture<Catalog> completeMerge(DataflowEntry primary, Merge merge, Generation.Recovery source) {
         return control.recordChanges(catalog -> {
-            if (!catalog.listMerges(primary.id()).contains(merge)
-                    || !catalog.dataflows().containsKey(merge.sourceId())) {
+            // A recovery that is in progress would replace the row counts that the merge adds.
+if (!catalog.listMerges(primary.id()).contains(merge) || !catalog.dataflows().containsKey(merge.sourceId()) || !catalog.isActive(primary.id(), Objects.requireNonNull(primary.generation()).number())) {
                 return List.of();
             }
             LOGGER.info(
