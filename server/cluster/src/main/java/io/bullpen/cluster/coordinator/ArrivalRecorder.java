@@ -1,6 +1,5 @@
 package io.bullpen.cluster.coordinator;
 
-import java.util.HashMap;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
@@ -10,13 +9,13 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.task.BoundRequest;
 import io.bullpen.dataflow.task.TaskStatus;
-import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +34,7 @@ final class ArrivalRecorder {
     private final ClusterControl control;
     private final LogService log;
     private final Scope term;
-private final Map<StreamTable, CompletableFuture<Catalog>> updatesByTable = new HashMap<>();
+    private final Map<StreamTable, CompletableFuture<Catalog>> updatesByTable = new HashMap<>();
 
     ArrivalRecorder(ClusterControl control, LogService log, Scope term) {
         this.control = control;
@@ -47,12 +46,13 @@ private final Map<StreamTable, CompletableFuture<Catalog>> updatesByTable = new 
         term.schedulePeriodically(POLL_MILLIS, () -> {
             Catalog catalog = control.getCatalog();
             updatesByTable.values().removeIf(CompletableFuture::isDone);
-catalog.dataflows().values().stream()
+            catalog.dataflows().values().stream()
                     .filter(dataflow -> control.getStatus().listTasks(dataflow).stream()
                             .flatMap(task -> task.partitions().stream())
                             .anyMatch(reader -> isWaiting(catalog, dataflow.table(), reader)))
                     .map(dataflow -> catalog.getStream(dataflow.table()).table())
-                    .filter(table -> !updatesByTable.containsKey(table)).forEachOrdered(table -> updatesByTable.put(table, recordBounds(table)));
+                    .filter(table -> !updatesByTable.containsKey(table))
+                    .forEachOrdered(table -> updatesByTable.put(table, recordBounds(table)));
         });
     }
 

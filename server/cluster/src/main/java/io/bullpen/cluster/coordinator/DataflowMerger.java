@@ -1,6 +1,5 @@
 package io.bullpen.cluster.coordinator;
 
-import java.util.Objects;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowChange;
@@ -17,6 +16,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -197,7 +197,11 @@ final class DataflowMerger {
     private CompletableFuture<Catalog> completeMerge(DataflowEntry primary, Merge merge, Generation.Recovery source) {
         return control.recordChanges(catalog -> {
             // A recovery that is in progress would replace the row counts that the merge adds.
-if (!catalog.listMerges(primary.id()).contains(merge) || !catalog.dataflows().containsKey(merge.sourceId()) || !catalog.isActive(primary.id(), Objects.requireNonNull(primary.generation()).number())) {
+            if (!catalog.listMerges(primary.id()).contains(merge)
+                    || !catalog.dataflows().containsKey(merge.sourceId())
+                    || !catalog.isActive(
+                            primary.id(),
+                            Objects.requireNonNull(primary.generation()).number())) {
                 return List.of();
             }
             LOGGER.info(

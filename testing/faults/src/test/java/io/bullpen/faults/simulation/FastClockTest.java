@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
@@ -26,10 +27,13 @@ class FastClockTest extends ClusterFixture {
         startCluster("off");
         runFeed(8000);
         long version = getCatalog().version();
+        int markCount = getCatalog().getStream("events").marks().size();
 
         runFeed(5000);
 
-        assertThat(getCatalog().version()).isEqualTo(version);
+        StreamEntry stream = getCatalog().getStream("events");
+        assertThat(stream.arrivalBounds()).isEmpty();
+        assertThat(getCatalog().version() - version).isEqualTo(stream.marks().size() - markCount);
     }
 
     @Test
