@@ -215,3 +215,15 @@ tests:
           - exp_labels: { severity: critical, table: trades, state: failing }
             exp_annotations:
               summary: Queries on trades are failing (1 in all).
+
+  - interval: 1m
+    input_series:
+      - { series: 'bullpen_side_output_offsets{topic="bullpen.late.trades"}', values: 0+9000x15 }
+      - { series: 'bullpen_side_output_offsets{topic="bullpen.errors"}', values: 20000000+60x15 }
+    alert_rule_test:
+      - alertname: BullpenSideOutputGrowing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, topic: bullpen.late.trades }
+            exp_annotations:
+              summary: Topic bullpen.late.trades grows by more than 100 offsets a second.

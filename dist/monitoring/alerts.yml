@@ -113,6 +113,14 @@ groups:
         annotations:
           summary: A recovery would need the oldest quarter of the retained records of {{ $labels.table }}.
 
+      - alert: BullpenSideOutputGrowing
+        expr: deriv(bullpen_side_output_offsets[5m]) > 100
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Topic {{ $labels.topic }} grows by more than 100 offsets a second.
+
       - alert: BullpenSideOutputLarge
         expr: bullpen_side_output_offsets > 1e7
         for: 10m
