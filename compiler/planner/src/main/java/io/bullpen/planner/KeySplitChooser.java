@@ -7,11 +7,15 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.StreamTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,36 @@ public record KeySplitChooser(int taskCount, int sampledRowCount) {
     /** Returns the share from which a value belongs to a candidate split. */
     public double getMinShare() {
         return MAX_UNSPLIT_KEY_LOAD / taskCount;
+    }
+
+    /**
+     * Returns the splits of {@code table} for the given {@link #listRoutingColumns}.
+     *
+     * @param frequentValues lists the values of the column at an index that have at least {@link #getMinShare}
+     */
+    public List<KeySplit> chooseSplits(
+            StreamTable table,
+            Set<List<String>> routings,
+            IntFunction<List<KeySplit.SplitKey>> frequentValues,
+            List<KeySplit> current) {
+        Map<String, KeySplit> splitsByColumn = new TreeMap<>();
+        for (int index = 0; index < table.columns().size(); index++) {
+            String name = table.columns().get(index).name();
+            if (routings.stream().anyMatch(routing -> routing.contains(name))) {
+                KeySplit currentSplit = current.stream()
+                        .filter(split -> split.column().equals(name))
+                        .findFirst()
+                        .orElse(null);
+                chooseSplit(new KeySplit(name, frequentValues.apply(index)), currentSplit)
+                        .ifPresent(split -> splitsByColumn.put(name, split));
+            }
+        }
+        // The planner splits a compound key only if it has a split for each column.
+        return splitsByColumn.values().stream()
+                .filter(split -> routings.stream()
+                        .anyMatch(routing -> routing.contains(split.column())
+                                && splitsByColumn.keySet().containsAll(routing)))
+                .toList();
     }
 
     /** Returns {@code candidate}, which has the recent frequent values, or {@code current}, or no split. */

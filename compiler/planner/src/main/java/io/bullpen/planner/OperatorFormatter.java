@@ -14,7 +14,6 @@ import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,8 +34,8 @@ final class OperatorFormatter {
     /** The calls that the query itself needs. A shared operator also has those of other queries. */
     private final List<String> ownCallNames = new ArrayList<>();
 
-    OperatorFormatter(StandingQuery query) {
-        for (Segment segment : QueryNormalizer.normalizeQuery(query)) {
+    OperatorFormatter(List<Segment> segments) {
+        for (Segment segment : segments) {
             switch (segment) {
                 case Segment.Over over ->
                     over.calls()

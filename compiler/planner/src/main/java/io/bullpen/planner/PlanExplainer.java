@@ -39,7 +39,7 @@ final class PlanExplainer {
         chooser = new StrategyChooser(query.plan(), context);
         statistics = context.statistics();
         estimator = new RowEstimator(plan, statistics);
-        formatter = new OperatorFormatter(query);
+        formatter = new OperatorFormatter(QueryNormalizer.normalizeQuery(query));
         for (PhysicalNode node : plan.nodes().reversed()) {
             if (node.operator() instanceof PhysicalOperator.Output output) {
                 queryCountsByNodeId.put(node.id(), 1);

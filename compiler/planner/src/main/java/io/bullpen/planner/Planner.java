@@ -104,6 +104,11 @@ public final class Planner {
                 .formatPlan(actualsByNodeId);
     }
 
+    /** Returns a line for the scan and for each exchange of source rows, with the operators that consume those rows. */
+    public static List<String> summarizePlan(PhysicalPlan plan) {
+        return PlanSummary.listLines(plan);
+    }
+
     /** Parses a value of the {@code 'partitioning'} option. Returns null for {@code auto}. */
     public static @Nullable Strategy parseStrategy(String text) {
         if (text.equalsIgnoreCase(AUTO)) {

@@ -40,8 +40,16 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--hot-share", description = "Share of the most traded symbol, or 0 for its Zipf share.")
     private double hotShare;
 
-    @Option(names = "--split-keys", description = "Split frequent symbols if the coordinator would.")
-    private boolean splitsKeys;
+    @Option(
+            names = "--split-keys",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Split frequent keys if the coordinator would.")
+    private boolean splitsKeys = true;
+
+    @Option(names = "--no-statistics", description = "Create the queries before the stream has any row.")
+    private boolean omitsStatistics;
 
     @Option(names = "--tasks", description = "Number of tasks.")
     private int taskCount = 4;
@@ -61,6 +69,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--start-times", description = "Number of consecutive steps over which the queries start.")
     private int startTimeCount = 1;
 
+    @Option(names = "--cohorts", description = "Number of dataflows in which the queries started before they merged.")
+    private int cohortCount = 1;
+
     @Option(names = "--seed", description = "Seed of the trades.")
     private long seed = 1;
 
@@ -74,12 +85,14 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 symbolCount,
                 hotShare,
                 splitsKeys,
+                omitsStatistics,
                 taskCount,
                 rate,
                 stepMillis,
                 warmUpSeconds,
                 measuredSeconds,
                 startTimeCount,
+                cohortCount,
                 seed);
         new GraphBenchmark(settings).runWorkload(command.commandLine().getOut());
         return 0;

@@ -5,7 +5,6 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.PlanEntry;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.data.Column;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
@@ -16,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -74,26 +72,11 @@ public final class PlanAdapter {
         if (!chooser.hasEnoughSamples()) {
             return current;
         }
-        Set<List<String>> routings = listRoutings(catalog, dataflow.id());
-        List<Column> columns = catalog.getStream(dataflow.table()).table().columns();
-        Map<String, KeySplit> splitsByColumn = new TreeMap<>();
-        for (int index = 0; index < columns.size(); index++) {
-            String name = columns.get(index).name();
-            if (containsColumn(routings, name)) {
-                KeySplit candidate =
-                        new KeySplit(name, samples.listFrequentValues(dataflow.id(), index, chooser.getMinShare()));
-                KeySplit currentSplit = current.stream()
-                        .filter(split -> split.column().equals(name))
-                        .findFirst()
-                        .orElse(null);
-                chooser.chooseSplit(candidate, currentSplit).ifPresent(split -> splitsByColumn.put(name, split));
-            }
-        }
-        // The planner splits a compound key only if it has a split for each column.
-        routings.removeIf(routing -> !splitsByColumn.keySet().containsAll(routing));
-        return splitsByColumn.values().stream()
-                .filter(split -> containsColumn(routings, split.column()))
-                .toList();
+        return chooser.chooseSplits(
+                catalog.getStream(dataflow.table()).table(),
+                listRoutings(catalog, dataflow.id()),
+                index -> samples.listFrequentValues(dataflow.id(), index, chooser.getMinShare()),
+                current);
     }
 
     private Set<List<String>> listRoutings(Catalog catalog, int dataflowId) {
@@ -134,9 +117,5 @@ public final class PlanAdapter {
             return CompletableFuture.completedFuture(List.of(next));
         };
         return control.updateCatalog(new ClusterControl.Hold.Steps(dataflow -> dataflow.id() == dataflowId), update);
-    }
-
-    private static boolean containsColumn(Set<List<String>> routings, String column) {
-        return routings.stream().anyMatch(routing -> routing.contains(column));
     }
 }

@@ -1,58 +1,110 @@
 package io.bullpen.benchmark.graph;
 
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.Column;
+import io.bullpen.data.Vector;
 import io.bullpen.generator.MemoryFeed;
 import io.bullpen.generator.options.Destination;
-import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.KeySplitChooser;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.StrategyReviser;
+import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.statistics.RowSampler;
+import io.bullpen.statistics.SampleAnalyzer;
+import io.bullpen.statistics.SampleWindow;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Chooses key splits from the first trades of a feed, as the coordinator does from the readers' samples. */
-final class FeedSample {
-    private static final String KEY_COLUMN = "symbol";
-    private static final int ROWS_PER_TASK = 190;
+/** What the coordinator would know of a feed: the samples of its readers, and the statistics that follow from them. */
+record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistics) {
+    private static final int INTERVAL_COUNT = 8;
+    private static final int MIN_INTERVAL_ROWS = 4096;
+    private static final int INTERVAL_ROWS_PER_TASK = 200;
 
-    private FeedSample() {}
-
-    static PlanChoices chooseSplits(StreamTable stream, MemoryFeed feed, int taskCount) {
-        List<String> symbols = readSymbols(stream, feed, ROWS_PER_TASK * taskCount);
-        KeySplitChooser chooser = new KeySplitChooser(taskCount, symbols.size());
-        Map<String, Double> shares = new TreeMap<>();
-        symbols.forEach(symbol -> shares.merge(symbol, 1.0 / symbols.size(), Double::sum));
-        List<KeySplit.SplitKey> keys = shares.entrySet().stream()
-                .filter(entry -> entry.getValue() >= chooser.getMinShare())
-                .map(entry -> new KeySplit.SplitKey(entry.getKey(), entry.getValue()))
-                .sorted(Comparator.comparingDouble(KeySplit.SplitKey::share).reversed())
-                .toList();
-        return PlanChoices.NONE.withKeySplits(chooser.chooseSplit(new KeySplit(KEY_COLUMN, keys), null).stream()
-                .toList());
+    /** Samples the first rows of {@code feed}, which has {@code eventsPerSecond}. */
+    static FeedSample sampleFeed(
+            StreamTable stream,
+            Map<String, ReferenceRows> referenceRows,
+            MemoryFeed feed,
+            int taskCount,
+            double eventsPerSecond) {
+        SampleWindow window = new SampleWindow(stream);
+        RowSampler sampler = new RowSampler(stream, /* taskIndex= */ 0, taskCount, /* readerCount= */ 1);
+        DecodedRows rows = new DecodedRows(stream);
+        for (int interval = 0; interval < INTERVAL_COUNT; interval++) {
+            int remainingCount = Math.max(MIN_INTERVAL_ROWS, INTERVAL_ROWS_PER_TASK * taskCount);
+            while (remainingCount > 0) {
+                decodeMillisecond(feed, rows);
+                remainingCount -= sampleRows(rows, stream.columns().size(), sampler);
+            }
+            sampler.takeReport().ifPresent(window::addReport);
+            window.closeInterval();
+        }
+        int plannedTaskCount = Math.max(StreamStatistics.MIN_TASK_COUNT, taskCount);
+        StreamStatistics analyzed = SampleAnalyzer.analyzeSample(
+                window.createSample(),
+                plannedTaskCount,
+                partition -> GraphTasks.getReaderTask(partition, plannedTaskCount),
+                table -> Objects.requireNonNull(referenceRows.get(table.name())));
+        // The sample spans too little time to show the rate.
+        return new FeedSample(
+                taskCount,
+                window,
+                new StreamStatistics(plannedTaskCount, eventsPerSecond, analyzed.sampledRowCount(), analyzed.sample()));
     }
 
-    private static List<String> readSymbols(StreamTable stream, MemoryFeed feed, int minCount) {
-        int columnIndex = stream.columns().stream().map(Column::name).toList().indexOf(KEY_COLUMN);
-        DecodedRows rows = new DecodedRows(stream);
-        List<String> symbols = new ArrayList<>();
-        while (symbols.size() < minCount) {
-            ByteWriter[] partitions = Stream.generate(ByteWriter::new)
-                    .limit(Destination.DEFAULT.partitionCount())
-                    .toArray(ByteWriter[]::new);
-            feed.writeMillisecond(partitions);
-            Arrays.stream(partitions).forEach(records -> rows.decodeRecords(0, records.toSlice()));
-            for (int rowCount = rows.loadBatch(); rowCount > 0; rowCount = rows.loadBatch()) {
-                for (int row = 0; row < rowCount; row++) {
-                    symbols.add(String.valueOf(rows.getColumn(columnIndex).getObject(row)));
+    /** Returns the choices on which the coordinator would settle for {@code queries}. */
+    PlanChoices reviseChoices(List<StandingQuery> queries, Set<Integer> revisableIds) {
+        PlanChoices choices = PlanChoices.NONE;
+        Optional<PlanChoices> revised = Optional.of(choices);
+        while (revised.isPresent()) {
+            choices = revised.get();
+            revised = StrategyReviser.reviseStrategies(
+                    new PlanningContext(window.getTable(), queries, choices, statistics), revisableIds);
+        }
+        KeySplitChooser chooser = new KeySplitChooser(taskCount, window.countRecentRows());
+        return choices.withKeySplits(chooser.chooseSplits(
+                window.getTable(),
+                queries.stream()
+                        .map(choices::applyTo)
+                        .map(KeySplitChooser::listRoutingColumns)
+                        .collect(Collectors.toSet()),
+                index -> window.listFrequentValues(index, chooser.getMinShare()),
+                List.of()));
+    }
+
+    private static void decodeMillisecond(MemoryFeed feed, DecodedRows rows) {
+        ByteWriter[] partitions = Stream.generate(ByteWriter::new)
+                .limit(Destination.DEFAULT.partitionCount())
+                .toArray(ByteWriter[]::new);
+        feed.writeMillisecond(partitions);
+        for (int partition = 0; partition < partitions.length; partition++) {
+            rows.decodeRecords(partition, partitions[partition].toSlice());
+        }
+    }
+
+    /** Passes all of {@code rows} to {@code sampler}, and returns their number. */
+    private static int sampleRows(DecodedRows rows, int columnCount, RowSampler sampler) {
+        int totalCount = 0;
+        for (int rowCount = rows.loadBatch(); rowCount > 0; rowCount = rows.loadBatch()) {
+            Vector[] columns =
+                    IntStream.range(0, columnCount).mapToObj(rows::getColumn).toArray(Vector[]::new);
+            for (int row = 0; row < rowCount; row++) {
+                if (sampler.countRow()) {
+                    sampler.sampleRow(columns, row, rows.getColumn(columnCount).getWords()[row]);
                 }
             }
+            totalCount += rowCount;
         }
-        return symbols;
+        return totalCount;
     }
 }

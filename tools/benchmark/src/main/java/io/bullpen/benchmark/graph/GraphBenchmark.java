@@ -8,8 +8,11 @@ import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.generator.options.SymbolMix;
+import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.planner.Planner;
+import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.runtime.Step;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,12 +45,14 @@ public final class GraphBenchmark {
             int symbolCount,
             double hotShare,
             boolean splitsKeys,
+            boolean omitsStatistics,
             int taskCount,
             long rate,
             int stepMillis,
             int warmUpSeconds,
             int measuredSeconds,
             int startTimeCount,
+            int cohortCount,
             long seed) {}
 
     public GraphBenchmark(Settings settings) {
@@ -62,18 +67,23 @@ public final class GraphBenchmark {
                 Map.of("format", "avro"),
                 settings.partitioning() == null ? Map.of() : Map.of("partitioning", settings.partitioning()));
         List<ColumnModel> columns = files.readColumnModels(settings.directory());
-        if (settings.splitsKeys() && !columns.isEmpty()) {
-            throw new IllegalArgumentException(
-                    "--split-keys needs the trades table; omit it for " + settings.directory());
-        }
-        PlannedWorkload workload = PlannedWorkload.planQueries(
+        PlannedWorkload tables = PlannedWorkload.loadTables(files);
+        FeedSample sample = FeedSample.sampleFeed(
+                tables.stream(),
+                tables.referenceRows(),
+                createFeed(columns, settings.seed() + 1),
+                settings.taskCount(),
+                (double) settings.rate());
+        PlannedWorkload workload = tables.planQueries(
                 files,
-                settings.format(),
+                settings,
+                settings.omitsStatistics()
+                        ? StreamStatistics.createAssumed(sample.statistics().taskCount())
+                        : sample.statistics(),
                 id -> toTimeNanos((long) (id % settings.startTimeCount()) * settings.stepMillis()));
-        PlanChoices choices = settings.splitsKeys()
-                ? FeedSample.chooseSplits(
-                        workload.stream(), createFeed(columns, settings.seed() + 1), settings.taskCount())
-                : PlanChoices.NONE;
+        PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds());
+        PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
+        printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
         GraphTasks tasks = new GraphTasks(workload, choices, settings.taskCount(), toTimeNanos(0));
         runSteps(workload, tasks, createFeed(columns, settings.seed()))
                 .printReport(out, (double) settings.rate() * settings.measuredSeconds());
@@ -84,6 +94,11 @@ public final class GraphBenchmark {
                 "%.0f MB of live heap, of which %.0f MB is state%n",
                 memory.getHeapMemoryUsage().getUsed() / 1e6,
                 tasks.getRetainedBytes() / 1e6);
+    }
+
+    private static void printPlanSummary(PrintWriter out, PhysicalPlan plan) {
+        Planner.summarizePlan(plan).forEach(line -> out.println("plan: " + line));
+        out.flush();
     }
 
     private Duration getDuration() {

@@ -5,6 +5,7 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.generator.options.Destination;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.runtime.Step;
@@ -33,11 +34,15 @@ final class GraphTasks {
         }
     }
 
+    static int getReaderTask(int partition, int taskCount) {
+        return KeyGroups.getOwner(KeyGroups.getFirst(partition, Destination.DEFAULT.partitionCount()), taskCount);
+    }
+
     /** Moves the records of each partition to the task that reads it. */
     void receiveRecords(ByteWriter[] partitions) {
         for (int partition = 0; partition < partitions.length; partition++) {
-            int task = KeyGroups.getOwner(KeyGroups.getFirst(partition, partitions.length), graphs.size());
-            sources.get(task).decodeRecords(partition, partitions[partition].toSlice());
+            sources.get(getReaderTask(partition, graphs.size()))
+                    .decodeRecords(partition, partitions[partition].toSlice());
             partitions[partition].setLength(0);
         }
     }

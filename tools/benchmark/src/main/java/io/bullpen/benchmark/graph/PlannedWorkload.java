@@ -5,13 +5,14 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.physical.Strategy;
-import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
+import io.bullpen.planner.Partitioning;
 import io.bullpen.planner.Planner;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
@@ -21,10 +22,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -33,17 +36,21 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The queries and reference rows of a workload, as the catalog would record them. */
-record PlannedWorkload(StreamTable stream, List<StandingQuery> queries, Map<String, ReferenceRows> referenceRows) {
+/**
+ * The queries and reference rows of a workload, as the catalog would record them.
+ *
+ * @param revisableIds the queries that force no strategy
+ */
+record PlannedWorkload(
+        StreamTable stream,
+        List<StandingQuery> queries,
+        Set<Integer> revisableIds,
+        Map<String, ReferenceRows> referenceRows) {
+    /** Returns the tables of {@code workload}, without queries. */
+    static PlannedWorkload loadTables(Workload workload) throws IOException {
 
-    /** Plans {@code workload}. {@code startNanosById} returns the start of the query at an index. */
-    static PlannedWorkload planQueries(Workload workload, DataFormat format, IntToLongFunction startNanosById)
-            throws IOException {
-        List<Table> tables = workload.tableStatements().stream()
-                .map(text -> QueryTranslator.translateTable(parseStatement(text, Statement.CreateTable.class)))
-                .toList();
         Map<String, ReferenceRows> referenceRows = new TreeMap<>();
-        for (Table table : tables) {
+        for (Table table : translateTables(workload)) {
             if (table instanceof ReferenceTable reference) {
                 referenceRows.put(
                         table.name(),
@@ -52,22 +59,41 @@ record PlannedWorkload(StreamTable stream, List<StandingQuery> queries, Map<Stri
                                 Objects.requireNonNull(workload.referenceFiles().get(table.name()))));
             }
         }
-        List<StandingQuery> queries = new ArrayList<>();
+        return new PlannedWorkload(workload.stream(), List.of(), Set.of(), referenceRows);
+    }
+
+    /** Plans the queries of {@code workload}. {@code startNanosById} returns the start of the query at an index. */
+    PlannedWorkload planQueries(
+            Workload workload,
+            GraphBenchmark.Settings settings,
+            StreamStatistics statistics,
+            IntToLongFunction startNanosById) {
+        List<Table> tables = translateTables(workload);
+        List<StandingQuery> planned = new ArrayList<>();
+        Set<Integer> unforcedIds = new HashSet<>();
         for (String text : workload.queryStatements()) {
             Statement.CreateQuery create = parseStatement(text, Statement.CreateQuery.class);
             LogicalPlan plan = QueryTranslator.translateQuery(create.query(), tables);
-            Strategy strategy = Planner.chooseStrategy(plan, create.options().strategy(), queries);
-            int id = queries.size();
-            queries.add(new StandingQuery(
-                    id,
-                    create.name(),
+            Partitioning partitioning = Planner.choosePartitioning(
                     plan,
-                    startNanosById.applyAsLong(id),
-                    strategy,
-                    format,
-                    Planner.choosePartitionCount(plan)));
+                    create.options().strategy(),
+                    new PlanningContext(stream, planned, PlanChoices.NONE, statistics));
+            int id = planned.size();
+            planned.add(new StandingQuery(
+                            id,
+                            create.name(),
+                            plan,
+                            startNanosById.applyAsLong(id),
+                            partitioning.strategy(),
+                            settings.format(),
+                            Planner.choosePartitionCount(plan, statistics))
+                    .withPlacement(partitioning.placement())
+                    .withCohort(id % settings.cohortCount()));
+            if (create.options().strategy() == null) {
+                unforcedIds.add(id);
+            }
         }
-        return new PlannedWorkload(workload.stream(), queries, referenceRows);
+        return new PlannedWorkload(stream, planned, unforcedIds, referenceRows);
     }
 
     PhysicalPlan buildPlan(long timeNanos, PlanChoices choices) {
@@ -81,6 +107,12 @@ record PlannedWorkload(StreamTable stream, List<StandingQuery> queries, Map<Stri
 
     boolean hasQueryStartingAt(long timeNanos) {
         return queries.stream().anyMatch(query -> query.startNanos() == timeNanos);
+    }
+
+    private static List<Table> translateTables(Workload workload) {
+        return workload.tableStatements().stream()
+                .map(text -> QueryTranslator.translateTable(parseStatement(text, Statement.CreateTable.class)))
+                .toList();
     }
 
     private static <T extends Statement> T parseStatement(String text, Class<T> type) {
