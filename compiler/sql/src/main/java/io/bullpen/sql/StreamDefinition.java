@@ -147,7 +147,7 @@ public final class StreamDefinition {
         }
         int index = columns.getIndex(timeColumn);
         SqlType type = columns.listColumns().get(index).type();
-        if (type.kind() != TypeKind.TIMESTAMP) {
+        if (type.kind() != TypeKind.TIMESTAMP || type.isDate()) {
             throw timeColumn.createError(
                     SqlState.DATATYPE_MISMATCH,
                     "event-time column \"%s\" is %s; declare it as TIMESTAMP".formatted(timeColumn.value(), type));

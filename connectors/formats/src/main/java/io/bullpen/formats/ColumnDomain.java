@@ -34,10 +34,7 @@ final class ColumnDomain {
         }
     }
 
-    /** Returns the distance between adjacent values of a TIMESTAMP type, or 1 for another type. */
-    static long getResolutionNanos(SqlType type) {
-        return type.kind() == TypeKind.TIMESTAMP ? Decimals.getPowerOfTen(9 - type.precision()) : 1;
-    }
+    
 
     long checkRange(long value) throws InvalidRecordException {
         if (value < minimum || value > maximum) {

@@ -1,5 +1,6 @@
 package io.bullpen.formats;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import java.math.BigDecimal;
@@ -36,7 +37,7 @@ public final class EpochUnit {
         this.type = type;
         this.unitNanos = unitNanos;
         this.firstPlausibleNanos = firstPlausibleNanos;
-        resolutionNanos = ColumnDomain.getResolutionNanos(type);
+        resolutionNanos = type.getResolutionNanos();
         minEpoch = Math.ceilDiv(FIRST_SECOND * NANOS_PER_SECOND, unitNanos);
         maxEpoch = (END_SECOND * NANOS_PER_SECOND - 1) / unitNanos;
     }
@@ -54,8 +55,13 @@ public final class EpochUnit {
     static EpochUnit ofPrecision(SqlType type) {
         return new EpochUnit(
                 type,
-                ColumnDomain.getResolutionNanos(type),
+                type.getResolutionNanos(),
                 type.precision() % 3 == 1 ? END_OF_1979_NANOS : END_OF_1970_NANOS);
+    }
+
+    /** Returns the unit of a table whose {@code 'timestamp-unit'} is {@code declaredNanos}. A DATE always counts days. */
+    public EpochUnit applyOption(@Nullable Long declaredNanos) {
+        return type.isDate() ? ofDeclared(type, NANOS_PER_DAY) : declaredNanos == null ? this : ofDeclared(type, declaredNanos);
     }
 
     /** Converts a binary integer. It accepts 0, which means the same in every unit, and often stands for no time. */

@@ -35,9 +35,7 @@ public final class FieldReader {
     /** {@code timestampUnitNanos} is the table's {@code 'timestamp-unit'}. */
     FieldReader(Column column, @Nullable Long timestampUnitNanos) {
         domain = new ColumnDomain(column);
-        epochUnit = timestampUnitNanos == null
-                ? EpochUnit.ofPrecision(column.type())
-                : EpochUnit.ofDeclared(column.type(), timestampUnitNanos);
+        epochUnit = EpochUnit.ofPrecision(column.type()).applyOption(timestampUnitNanos);
         target = new Vector(column.type());
         strings = domain.kind == TypeKind.VARCHAR ? new PendingStrings() : null;
     }

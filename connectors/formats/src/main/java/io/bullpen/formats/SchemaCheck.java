@@ -1,5 +1,6 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.TypeKind;
@@ -17,9 +18,9 @@ public final class SchemaCheck {
         if (!(selection instanceof Selection.Value(FieldReader reader))) {
             return false;
         }
-        TypeKind column = reader.getColumn().type().kind();
-        usesTimestampUnit |= column == TypeKind.TIMESTAMP && kind != ScalarKind.TIMESTAMP;
-        return kind.canFill(column);
+        SqlType column = reader.getColumn().type();
+usesTimestampUnit |= column.kind() == TypeKind.TIMESTAMP && !column.isDate() && kind != ScalarKind.TIMESTAMP;
+        return kind.canFill(column.kind());
     }
 
     /** Records a problem that every value of a field has. */

@@ -3,8 +3,8 @@ package io.bullpen.formats;
 import io.bullpen.data.SqlType;
 import java.time.LocalDate;
 
-/** Writes ISO-8601 timestamps in UTC. Successive values are close, so it keeps the text of the last day and second. */
-final class TimestampFormatter {
+/** Writes ISO-8601 dates, or timestamps in UTC. Successive values are close, so it keeps the text of the last day and second. */
+public final class TimestampFormatter {
     private static final int NANOS_PER_SECOND = 1_000_000_000;
     private static final int SECONDS_PER_DAY = 86_400;
     private static final int DATE_LENGTH = "yyyy-MM-dd".length();
@@ -16,18 +16,22 @@ final class TimestampFormatter {
     private long cachedSecond = Long.MIN_VALUE;
     private long cachedDay = Long.MIN_VALUE;
 
-    TimestampFormatter(SqlType type) {
+    public TimestampFormatter(SqlType type) {
         precision = type.precision();
-        resolutionNanos = (int) ColumnDomain.getResolutionNanos(type);
+        resolutionNanos = (int) type.getResolutionNanos();
     }
 
     /** Returns the index after the timestamp, and may change the 7 bytes from there. */
-    int putTimestamp(byte[] target, int index, long epochNanos) {
+    public int putTimestamp(byte[] target, int index, long epochNanos) {
         long second = Math.floorDiv(epochNanos, NANOS_PER_SECOND);
         if (second != cachedSecond) {
             formatSecond(second);
         }
-        System.arraycopy(text, 0, target, index, SECOND_LENGTH);
+        if (precision == SqlType.DATE.precision()) {
+System.arraycopy(text, 0, target, index, DATE_LENGTH);
+return index + DATE_LENGTH;
+}
+System.arraycopy(text, 0, target, index, SECOND_LENGTH);
         int end = index + SECOND_LENGTH;
         if (precision > 0) {
             end = putField(

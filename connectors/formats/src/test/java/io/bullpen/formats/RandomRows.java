@@ -74,8 +74,8 @@ final class RandomRows {
                         SqlType.DOUBLE,
                         SqlType.VARCHAR,
                         SqlType.ofDecimal(precision, random.nextInt(precision + 1)),
-                        SqlType.ofTimestamp(random.nextInt(10)))
-                .get(random.nextInt(7));
+                        SqlType.ofTimestamp(random.nextInt(10)), SqlType.DATE)
+                .get(random.nextInt(8));
     }
 
     private Object drawValue(SqlType type) {
@@ -95,7 +95,7 @@ final class RandomRows {
                                 .remainder(BigInteger.TEN.pow(type.precision())),
                         type.scale());
             case TIMESTAMP ->
-                drawLong() / 2 / ColumnDomain.getResolutionNanos(type) * ColumnDomain.getResolutionNanos(type);
+                drawLong() / 2 / type.getResolutionNanos() * type.getResolutionNanos();
         };
     }
 

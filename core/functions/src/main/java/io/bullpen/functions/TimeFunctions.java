@@ -43,7 +43,17 @@ public final class TimeFunctions {
             .withResultType(SqlType.BIGINT)
             .buildWithKernel(_ -> createDifference());
 
+    /** Takes a count of units since the epoch, and the precision of the result, which is also that of the unit. */
+    public static final FunctionDefinition TO_TIMESTAMP_LTZ = defineFunction("TO_TIMESTAMP_LTZ")
+            .withParameters(Parameter.Value.INTEGER, new Parameter.IntegerLiteral(0, 9).withDefault("3"))
+            .withResultType(arguments -> SqlType.ofTimestamp(arguments.getLast().getInteger()))
+            .buildWithKernel(call -> createEpochConversion(call.type().getResolutionNanos()));
+
     private TimeFunctions() {}
+
+    private static StrictKernel createEpochConversion(long unitNanos) {
+        return (arguments, row, result) -> storeProduct(arguments[0].getWords()[row], unitNanos, result, row);
+    }
 
     private static StrictKernel createExtract(String unit) {
         LongUnaryOperator extractor = switch (unit) {

@@ -1,5 +1,6 @@
 package io.bullpen.pgwire;
 
+import java.util.concurrent.TimeUnit;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.session.value.ValueText;
@@ -53,7 +54,8 @@ record RowFormat(List<Column> columns, FormatCodes formats) {
             case NUMERIC ->
                 NumericCodec.write(
                         output, value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value);
-            case TIMESTAMP -> output.writeLong(Math.floorDiv((Long) value, 1_000) - WireType.EPOCH_MICROS);
+            case DATE -> output.writeInt(Math.toIntExact(TimeUnit.MICROSECONDS.toDays((Long) value / 1_000 - WireType.EPOCH_MICROS)));
+case TIMESTAMP -> output.writeLong(Math.floorDiv((Long) value, 1_000) - WireType.EPOCH_MICROS);
             default -> writeText(output, value, type);
         }
     }

@@ -58,7 +58,7 @@ enum WireType {
             case DECIMAL -> NUMERIC;
             case VARCHAR -> TEXT;
             // PostgreSQL's timestamp would lose the digits after the microseconds.
-            case TIMESTAMP -> type.precision() <= MAX_TIMESTAMP_PRECISION ? TIMESTAMP : TEXT;
+            case TIMESTAMP -> type.isDate() ? DATE : type.precision() <= MAX_TIMESTAMP_PRECISION ? TIMESTAMP : TEXT;
         };
     }
 

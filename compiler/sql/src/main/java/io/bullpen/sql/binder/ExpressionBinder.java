@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.expression.Call;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -152,7 +153,10 @@ final class ExpressionBinder {
         if (SqlNodes.getFunctionName(call).equals("CARDINALITY") && call.operandCount() == 1) {
             return ArrayBinder.resolveLength(context, scope, call.operand(0));
         }
-        boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
+        if (SqlNodes.getFunctionName(call).equals("TRY_CAST")) {
+return bindTryCast(call);
+}
+boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
         List<Expression> operands = new ArrayList<>();
         for (SqlNode operand : call.getOperandList()) {
             operands.add(
@@ -190,9 +194,23 @@ final class ExpressionBinder {
 
     private Expression bindCast(SqlCall call) {
         SqlDataTypeSpec typeName = call.operand(1);
+        return buildCast(bindExpression(call.operand(0)), typeName.getTypeName());
+    }
+
+    /** Only a plain cast can fail, and only its own failure becomes NULL. */
+    private Expression bindTryCast(SqlCall call) {
+        if (call.operandCount() != 2 || !(call.operand(1) instanceof SqlIdentifier typeName)) {
+            throw context.createError(call, SqlState.SYNTAX_ERROR, "syntax error; expected TRY_CAST(value AS type)");
+        }
         Expression value = bindExpression(call.operand(0));
-        return switch (TypeParser.readCastTarget(
-                new TokenCursor(typeName.getTypeName().names.getFirst(), 0))) {
+        Expression cast = buildCast(value, typeName);
+        return cast.equals(new Call(ScalarFunction.CAST, List.of(value), cast.type()))
+                ? new Call(ScalarFunction.TRY_CAST, List.of(value), cast.type())
+                : cast;
+    }
+
+    private static Expression buildCast(Expression value, SqlIdentifier typeName) {
+        return switch (TypeParser.readCastTarget(new TokenCursor(typeName.names.getFirst(), 0))) {
             case CastTarget.Complete(SqlType type) -> Coercions.castExplicitly(value, type);
             case CastTarget.UnconstrainedDecimal _ -> Coercions.castToExactDecimal(value);
             case CastTarget.BoundedVarchar(int length) ->

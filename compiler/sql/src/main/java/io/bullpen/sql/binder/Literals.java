@@ -76,7 +76,8 @@ final class Literals {
             case DOUBLE -> NUMBER.matcher(trimmed).matches() ? tryCreateDouble(new BigDecimal(trimmed)) : null;
             case TIMESTAMP -> {
                 Long nanos = Timestamps.tryParseTimestamp(trimmed);
-                yield nanos == null ? null : Literal.of(nanos, SqlType.ofTimestamp(Timestamps.computePrecision(nanos)));
+                boolean isDate = type.isDate() && !trimmed.contains(":");
+                yield nanos == null ? null : Literal.of(nanos, isDate ? type : SqlType.ofTimestamp(Timestamps.computePrecision(nanos)));
             }
             case INTERVAL -> {
                 Long nanos = Intervals.tryParseDuration(trimmed);
@@ -99,7 +100,7 @@ final class Literals {
             case INT, BIGINT, DECIMAL -> tryConvertNumber(new BigDecimal(text), type);
             case TIMESTAMP ->
                 type.kind() == TypeKind.TIMESTAMP
-                                && Timestamps.computePrecision(Long.parseLong(text)) <= type.precision()
+                                && Long.parseLong(text) % type.getResolutionNanos() == 0
                         ? new Literal(text, type)
                         : null;
             default -> null;

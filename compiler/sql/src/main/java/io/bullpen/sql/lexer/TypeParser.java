@@ -49,15 +49,12 @@ public final class TypeParser {
                 yield SqlType.DOUBLE;
             }
             case "timestamp", "timestamp_ltz", "timestamptz" -> readTimestamp(cursor);
-            case "date", "time" ->
-                throw name.createError(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "type \"%s\" is not supported; use TIMESTAMP with DATE_TRUNC('day', t) or DATE_FORMAT(t, 'HH:mm')"
-                                .formatted(name.value()));
+            case "date" -> SqlType.DATE;
+            case "time" -> throw name.createError(SqlState.FEATURE_NOT_SUPPORTED, "type \"time\" is not supported; use TIMESTAMP with DATE_FORMAT(t, 'HH:mm')");
             default ->
                 throw name.createError(
                         SqlState.FEATURE_NOT_SUPPORTED,
-                        "type \"%s\" is not supported; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, VARCHAR or TIMESTAMP"
+                        "type \"%s\" is not supported; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, VARCHAR, DATE or TIMESTAMP"
                                 .formatted(name.value()));
         };
     }

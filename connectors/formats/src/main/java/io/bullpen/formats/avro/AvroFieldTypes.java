@@ -1,5 +1,6 @@
 package io.bullpen.formats.avro;
 
+import io.bullpen.formats.EpochUnit;
 import io.bullpen.data.SqlType;
 import io.bullpen.formats.FieldType;
 import java.util.List;
@@ -15,7 +16,7 @@ final class AvroFieldTypes {
         Long unitNanos = AvroSchemas.findUnitNanos(schema);
         if (unitNanos != null) {
             return new FieldType.Scalar(
-                    SqlType.ofTimestamp(Math.max(0, 9 - (int) Math.log10(unitNanos.doubleValue()))));
+                    unitNanos == EpochUnit.NANOS_PER_DAY ? SqlType.DATE : SqlType.ofTimestamp(9 - (int) Math.log10(unitNanos.doubleValue())));
         }
         if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
                 && decimal.getScale() <= SqlType.MAX_DECIMAL_PRECISION) {

@@ -1,5 +1,6 @@
 package io.bullpen.formats.avro;
 
+import io.bullpen.formats.EpochUnit;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.StringDictionary;
@@ -82,9 +83,13 @@ public final class AvroFieldWriter extends FieldWriter {
 
     /** Divides by constants, which compile to multiplications. */
     private long toEpoch(long nanos) {
-        return unitNanos == 1
-                ? nanos
-                : unitNanos == 1_000 ? Math.floorDiv(nanos, 1_000) : Math.floorDiv(nanos, 1_000_000);
+        if (unitNanos == 1_000) {
+            return Math.floorDiv(nanos, 1_000);
+        }
+        if (unitNanos == 1_000_000) {
+            return Math.floorDiv(nanos, 1_000_000);
+        }
+        return unitNanos == 1 ? nanos : Math.floorDiv(nanos, EpochUnit.NANOS_PER_DAY);
     }
 
     private static int putBytes(byte[] target, int index, long word, int length) {

@@ -42,9 +42,7 @@ public final class AvroFormat implements RecordFormat {
             }
             return createPositionalParser(
                     selection.listReaders(),
-                    type -> table.timestampUnitNanos() == null
-                            ? EpochUnit.ofAssumed(type, AvroSchemas.getUnitNanos(type))
-                            : EpochUnit.ofDeclared(type, table.timestampUnitNanos()));
+                    type -> EpochUnit.ofAssumed(type, AvroSchemas.getUnitNanos(type)).applyOption(table.timestampUnitNanos()));
         }
         SchemaCheck check = new SchemaCheck();
         RecordParser parser =

@@ -18,7 +18,7 @@ final class ProtobufFieldTypes {
         FieldDescriptor wrapped = WellKnownTypes.findWrappedField(message);
         return switch (WellKnownTypes.getName(message)) {
             case WellKnownTypes.TIMESTAMP -> new FieldType.Scalar(SqlType.ofTimestamp(9));
-            case WellKnownTypes.DATE -> new FieldType.Scalar(SqlType.ofTimestamp(0));
+            case WellKnownTypes.DATE -> new FieldType.Scalar(SqlType.DATE);
             case WellKnownTypes.DECIMAL -> new FieldType.Scalar(DECIMAL);
             default ->
                 wrapped != null

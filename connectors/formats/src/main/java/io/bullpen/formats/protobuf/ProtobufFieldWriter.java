@@ -1,5 +1,7 @@
 package io.bullpen.formats.protobuf;
 
+import io.bullpen.data.SqlType;
+import io.bullpen.formats.TimestampFormatter;
 import com.google.protobuf.WireFormat;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -15,12 +17,14 @@ public final class ProtobufFieldWriter extends FieldWriter {
     private static final byte NANOS_TAG = (byte) MessageIndex.getTag(2, WireFormat.WIRETYPE_VARINT);
 
     private final int tag;
+private final TimestampFormatter dates;
 
     ProtobufFieldWriter(Column column, int index) {
         super(column.type(), "", true);
+dates = new TimestampFormatter(SqlType.DATE);
         tag = MessageIndex.getTag(
                 index + 1,
-                WireFormat.FieldType.valueOf(ResultMessages.getType(type.kind()).name())
+                WireFormat.FieldType.valueOf(ResultMessages.getType(type).name())
                         .getWireType());
     }
 
@@ -71,7 +75,10 @@ public final class ProtobufFieldWriter extends FieldWriter {
 
     @Override
     public int putTimestamp(byte[] target, int index, int row) {
-        target[index + 1] = SECONDS_TAG;
+        if (type.isDate()) {
+return putLength(target, index, dates.putTimestamp(target, index + 1, words[row]));
+}
+target[index + 1] = SECONDS_TAG;
         int secondsEnd = putUnsigned(target, index + 2, Math.floorDiv(words[row], EpochUnit.NANOS_PER_SECOND));
         target[secondsEnd] = NANOS_TAG;
         return putLength(

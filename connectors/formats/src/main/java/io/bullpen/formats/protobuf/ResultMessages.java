@@ -1,5 +1,6 @@
 package io.bullpen.formats.protobuf;
 
+import io.bullpen.data.SqlType;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
@@ -44,7 +45,7 @@ final class ResultMessages {
             FieldDescriptorProto.Builder field = message.addFieldBuilder()
                     .setName(names.get(index))
                     .setNumber(index + 1)
-                    .setType(getType(columns.get(index).type().kind()).toProto());
+                    .setType(getType(columns.get(index).type()).toProto());
             if (field.getType() == FieldDescriptorProto.Type.TYPE_MESSAGE) {
                 field.setTypeName("." + WellKnownTypes.TIMESTAMP);
             }
@@ -57,14 +58,14 @@ final class ResultMessages {
                 .getFirst();
     }
 
-    static FieldDescriptor.Type getType(TypeKind kind) {
-        return switch (kind) {
+    static FieldDescriptor.Type getType(SqlType type) {
+return switch (type.kind()) {
             case BOOLEAN -> FieldDescriptor.Type.BOOL;
             case INT -> FieldDescriptor.Type.SINT32;
             case BIGINT, INTERVAL -> FieldDescriptor.Type.SINT64;
             case DOUBLE -> FieldDescriptor.Type.DOUBLE;
             case VARCHAR, DECIMAL -> FieldDescriptor.Type.STRING;
-            case TIMESTAMP -> FieldDescriptor.Type.MESSAGE;
+            case TIMESTAMP -> type.isDate() ? FieldDescriptor.Type.STRING : FieldDescriptor.Type.MESSAGE;
         };
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.plan.expression;
 
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,7 +34,10 @@ record ExpressionFormatter(Function<ColumnReference, String> columnLabels) {
             case INT, BIGINT, DOUBLE -> text;
             case DECIMAL -> new BigDecimal(text).toPlainString();
             case VARCHAR -> "'" + text.replace("'", "''") + "'";
-            case TIMESTAMP -> "TIMESTAMP '" + Instant.EPOCH.plusNanos(Long.parseLong(text)) + "'";
+            case TIMESTAMP -> {
+                Instant time = Instant.EPOCH.plusNanos(Long.parseLong(text));
+                yield literal.type().isDate() ? "DATE '" + LocalDate.ofInstant(time, ZoneOffset.UTC) + "'" : "TIMESTAMP '" + time + "'";
+            }
             case INTERVAL -> "INTERVAL '" + Duration.ofNanos(Long.parseLong(text)) + "'";
         };
     }
@@ -43,7 +48,7 @@ record ExpressionFormatter(Function<ColumnReference, String> columnLabels) {
                 .map(argument -> formatOperand(argument, infix == null ? 0 : infix.precedence()))
                 .toList();
         return switch (call.function()) {
-            case CAST -> "CAST(" + operands.getFirst() + " AS " + call.type() + ")";
+            case CAST, TRY_CAST -> call.function() + "(" + operands.getFirst() + " AS " + call.type() + ")";
             case IS_NULL -> operands.getFirst() + " IS NULL";
             case IN -> operands.getFirst() + " IN (" + String.join(", ", operands.subList(1, operands.size())) + ")";
             case CASE -> formatCase(operands);

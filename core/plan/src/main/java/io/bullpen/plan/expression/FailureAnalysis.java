@@ -18,7 +18,7 @@ final class FailureAnalysis {
         SqlType type = call.type();
         return switch (call.function()) {
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> false;
-            case AND, OR, NOT, IS_NULL, IN, CASE, COALESCE -> false;
+            case AND, OR, NOT, IS_NULL, IN, CASE, COALESCE, TRY_CAST -> false;
             case LEAST, GREATEST -> arguments.stream().anyMatch(argument -> canFailCast(argument, type));
             case ADD, SUBTRACT, MULTIPLY ->
                 type.kind() != TypeKind.DECIMAL || canOverflowDecimal(call, arguments.get(0), arguments.get(1));

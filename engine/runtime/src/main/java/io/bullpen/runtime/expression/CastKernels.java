@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.functions.Kernel;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
@@ -67,7 +68,7 @@ final class CastKernels {
             case BOOLEAN ->
                 (arguments, row, result) ->
                         VectorRows.setBoolean(result, row, VectorRows.getSign(arguments[0], row) != 0);
-            case TIMESTAMP -> TimeFunctions.createFixedTruncation(getUnitNanos(target));
+            case TIMESTAMP -> TimeFunctions.createFixedTruncation(target.getResolutionNanos());
             case DOUBLE -> CastKernels::castExactToDouble;
             case DECIMAL -> fromDouble ? CastKernels::castDoubleToDecimal : MathFunctions::rescaleExact;
             case INT, BIGINT, INTERVAL ->
@@ -76,6 +77,18 @@ final class CastKernels {
                         : source.scale() > 0
                                 ? MathFunctions.createRounding(0, RoundingMode.DOWN)
                                 : MathFunctions::rescaleExact;
+        };
+    }
+
+    static Kernel createTryCast(SqlType source, SqlType target) {
+        Kernel cast = createCast(source, target);
+        return (arguments, rowCount, result) -> {
+            cast.computeBatch(arguments, rowCount, result);
+            for (int row = 0; result.hasMarks() && row < rowCount; row++) {
+                if (result.getMark(row) != arguments[0].getMark(row)) {
+                    result.setMark(row, Vector.NULL);
+                }
+            }
         };
     }
 
@@ -104,8 +117,8 @@ final class CastKernels {
             case BOOLEAN -> value -> value.toString().toUpperCase(Locale.ROOT);
             case DECIMAL -> value -> ((BigDecimal) value).toPlainString();
             case TIMESTAMP -> {
-                String fraction = source.precision() == 0 ? "" : "." + "S".repeat(source.precision());
-                DateTimeFormatter format = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss" + fraction, Locale.ROOT);
+                String fraction = source.precision() <= 0 ? "" : "." + "S".repeat(source.precision());
+                DateTimeFormatter format = DateTimeFormatter.ofPattern(source.isDate() ? "uuuu-MM-dd" : "uuuu-MM-dd HH:mm:ss" + fraction, Locale.ROOT);
                 yield value ->
                         format.format(Instant.ofEpochSecond(0, (Long) value).atOffset(ZoneOffset.UTC));
             }
@@ -154,11 +167,9 @@ final class CastKernels {
             return false;
         }
         long nanos = Duration.between(Instant.EPOCH, time.toInstant()).toNanos();
-        result.getWords()[row] = nanos - Math.floorMod(nanos, getUnitNanos(result.getType()));
+        result.getWords()[row] = nanos - Math.floorMod(nanos, result.getType().getResolutionNanos());
         return true;
     }
 
-    private static long getUnitNanos(SqlType timestampType) {
-        return Decimals.getPowerOfTen(NANOSECOND_DIGITS - timestampType.precision());
-    }
+    
 }

@@ -34,7 +34,8 @@ final class Kernels {
             case IS_NULL -> ConditionalKernels::computeIsNull;
             case CASE -> ConditionalKernels::computeCase;
             case COALESCE -> ConditionalKernels::computeCoalesce;
-            case CAST -> CastKernels.createCast(first.type(), call.type());
+            case TRY_CAST -> CastKernels.createTryCast(first.type(), call.type());
+case CAST -> CastKernels.createCast(first.type(), call.type());
             default -> call.function().getDefinition().kernelFactory().apply(call.toFunctionCall());
         };
     }

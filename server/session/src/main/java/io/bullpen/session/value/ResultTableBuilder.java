@@ -48,7 +48,7 @@ public final class ResultTableBuilder<T> {
             long nanos = getter.applyAsLong(element);
             return nanos == Long.MIN_VALUE || nanos == Long.MAX_VALUE
                     ? null
-                    : ValueText.truncateTimestamp(nanos, TIME_TYPE.precision());
+                    : ValueText.truncateTimestamp(nanos, TIME_TYPE);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.session.value;
 
+import java.time.LocalDate;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -45,7 +46,8 @@ public final class ValueText {
         return switch (value) {
             case Boolean flag -> flag ? "t" : "f";
             case BigDecimal decimal -> decimal.toPlainString();
-            case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos);
+            case Long nanos when type.isDate() -> LocalDate.ofEpochDay(nanos / type.getResolutionNanos()).toString();
+case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos);
             default -> value.toString();
         };
     }
@@ -64,8 +66,8 @@ public final class ValueText {
                 case BIGINT, INTERVAL -> parseNumber(text).longValueExact();
                 case DOUBLE -> toFiniteDouble(parseNumber(text));
                 case DECIMAL -> rescaleDecimal(parseNumber(text), type);
-                case TIMESTAMP -> truncateTimestamp(parseTimestamp(text), type.precision());
-            };
+                case TIMESTAMP -> truncateTimestamp(parseTimestamp(text), type);
+};
         } catch (ArithmeticException _) {
             throw new QueryException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value \"%s\" does not fit type %s".formatted(text, type));
@@ -101,9 +103,9 @@ public final class ValueText {
         }
     }
 
-    /** Rounds {@code epochNanos} down to {@code precision} fractional digits of a second. */
-    public static long truncateTimestamp(long epochNanos, int precision) {
-        return epochNanos - Math.floorMod(epochNanos, Math.powExact(10L, NANOSECOND_DIGITS - precision));
+    /** Rounds {@code epochNanos} down to a value of {@code type}. */
+    public static long truncateTimestamp(long epochNanos, SqlType type) {
+        return epochNanos - Math.floorMod(epochNanos, type.getResolutionNanos());
     }
 
     private static boolean parseBoolean(String text) {

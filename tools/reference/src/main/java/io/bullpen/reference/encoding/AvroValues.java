@@ -134,7 +134,7 @@ final class AvroValues {
 
     private FieldValue readInteger(String logicalType) throws IOException {
         return switch (logicalType.replace("local-", "")) {
-            case "date" -> readTime(Duration.ofDays(1).toNanos());
+            case "date" -> readTime(ColumnValues.DAY_NANOS);
             case "timestamp-millis" -> readTime(1_000_000);
             case "timestamp-micros" -> readTime(1_000);
             case "timestamp-nanos" -> readTime(1);

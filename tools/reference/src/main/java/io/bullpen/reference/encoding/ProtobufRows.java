@@ -88,14 +88,18 @@ final class ProtobufRows implements ReferenceFormat {
         List<@Nullable FieldValue> values = new ArrayList<>();
         for (Column column : columns) {
             values.add(decodeField(
-                    message.getField(values.size() + 1), column.type().kind()));
+                    message.getField(values.size() + 1), getWireKind(column.type())));
         }
         return values;
     }
 
-    private static UnknownFieldSet.Field.Builder encodeField(Object value, SqlType type) {
+    private static TypeKind getWireKind(SqlType type) {
+return type.isDate() ? TypeKind.VARCHAR : type.kind();
+}
+
+private static UnknownFieldSet.Field.Builder encodeField(Object value, SqlType type) {
         UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
-        return switch (type.kind()) {
+        return switch (getWireKind(type)) {
             case BOOLEAN -> field.addVarint((Boolean) value ? 1 : 0);
             case INT, BIGINT, INTERVAL -> field.addVarint(CodedOutputStream.encodeZigZag64((Long) value));
             case DOUBLE -> field.addFixed64(Double.doubleToRawLongBits((Double) value));

@@ -47,7 +47,8 @@ public record Interpreter(List<String> columnNames) {
             case OR -> row -> evaluateConnective(true, arguments, row);
             case IS_NULL -> row -> evaluateIsNull(arguments.getFirst().evaluateRow(row));
             case CASE -> row -> evaluateCase(arguments, row);
-            case COALESCE -> row -> evaluateCoalesce(arguments, row);
+            case TRY_CAST -> row -> evaluateTryCast(call, arguments.getFirst().evaluateRow(row));
+case COALESCE -> row -> evaluateCoalesce(arguments, row);
             // The other arguments are literals, which the function has already collected.
             case IN -> bindStrictCall(call, List.of(arguments.getFirst()));
             default -> bindStrictCall(call, arguments);
@@ -92,6 +93,14 @@ public record Interpreter(List<String> columnNames) {
             allKnown &= value instanceof Boolean;
         }
         return allKnown ? (Object) !prevailing : error;
+    }
+
+    private static @Nullable Object evaluateTryCast(Call call, @Nullable Object value) {
+        if (value == null || value instanceof EvaluationError) {
+            return value;
+        }
+        Object converted = ValueCasts.castValue(value, call.arguments().getFirst().type(), call.type());
+        return converted instanceof EvaluationError ? null : converted;
     }
 
     private static Object evaluateIsNull(@Nullable Object value) {
