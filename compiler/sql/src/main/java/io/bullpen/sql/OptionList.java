@@ -11,11 +11,14 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code WITH ('name' = 'value', ...)} clause of a table or a query. */
 final class OptionList {
+    private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
+
     private final SortedMap<String, Token> values = new TreeMap<>();
 
     /** Reads the clause if it is next, and refuses options outside {@code knownNames}, which may end in {@code .*}. */
@@ -92,6 +95,12 @@ final class OptionList {
                         .findFirst()
                         .orElse(null),
                 expected);
+    }
+
+    @Nullable
+    String findTopic() {
+        return findValue(
+                "topic", text -> TOPIC_NAME.matcher(text).matches() ? text : null, "the name of one Kafka topic");
     }
 
     @Nullable

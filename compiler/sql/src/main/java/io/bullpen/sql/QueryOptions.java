@@ -35,11 +35,24 @@ public record QueryOptions(
             new QueryOptions(null, null, null, null, null, QueryLimits.DEFAULT, Collections.emptySortedMap());
 
     private static final List<String> NAMES = List.of(
-            "format", "start", "partitioning", "partitions", "retention", "max-state", "max-output-rate", "state");
+            "topic",
+            "format",
+            "start",
+            "partitioning",
+            "partitions",
+            "retention",
+            "max-state",
+            "max-output-rate",
+            "state");
     private static final List<String> RESUME_NAMES = List.of("start", "max-state", "max-output-rate");
     private static final Pattern SIZE = Pattern.compile("([1-9]\\d{0,5}) *([KMGT]?B)");
     private static final List<String> SIZE_UNITS = List.of("B", "KB", "MB", "GB", "TB");
     private static final int MAX_PARTITION_COUNT = 4_096;
+
+    /** Returns the result topic that the user chose, or null. */
+    public @Nullable String findTopic() {
+        return written.get("topic");
+    }
 
     /** Returns true if a replacement is to begin with empty state. */
     public boolean discardsState() {
@@ -63,6 +76,7 @@ public record QueryOptions(
                 "state",
                 text -> text.equalsIgnoreCase("empty") ? text : null,
                 "'empty', or omit the option to keep the state");
+        var _ = options.findTopic();
         Token partitions = options.findToken("partitions");
         return new QueryOptions(
                 options.findFormat(),

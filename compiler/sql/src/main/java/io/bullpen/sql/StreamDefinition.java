@@ -18,7 +18,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ public final class StreamDefinition {
                             StreamTable.PROPERTY_PREFIX + "*"),
                     SchemaOptions.NAMES.stream())
             .toList();
-    private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
+
     private static final Set<SqlType> PARTITIONING_TYPES = Set.of(SqlType.VARCHAR, SqlType.INT, SqlType.BIGINT);
     private static final long DEFAULT_MAX_FUTURE_SKEW_NANOS =
             Duration.ofMinutes(1).toNanos();
@@ -69,8 +68,7 @@ public final class StreamDefinition {
         ClientProperties.validateOptions(options);
         options.findValue("connector", text -> text.equalsIgnoreCase("kafka") ? text : null, "'kafka'");
         validateTiming(options);
-        String topic = options.findValue(
-                "topic", text -> TOPIC_NAME.matcher(text).matches() ? text : null, "the name of one Kafka topic");
+        String topic = options.findTopic();
         DataFormat format = options.findFormat();
         if (topic == null || format == null) {
             throw ColumnParser.createError(

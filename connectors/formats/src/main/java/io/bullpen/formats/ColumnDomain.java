@@ -34,8 +34,6 @@ final class ColumnDomain {
         }
     }
 
-    
-
     long checkRange(long value) throws InvalidRecordException {
         if (value < minimum || value > maximum) {
             throw InvalidRecordException.ofRange(

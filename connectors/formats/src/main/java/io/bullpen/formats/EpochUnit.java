@@ -1,6 +1,5 @@
 package io.bullpen.formats;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import java.math.BigDecimal;
@@ -8,6 +7,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the numbers that count one unit since 1970 to the words of a TIMESTAMP type. A unit that nobody declared is
@@ -54,14 +54,14 @@ public final class EpochUnit {
     /** Assumes the resolution of {@code type}. Milliseconds in a TIMESTAMP(4) are off by a factor of only ten. */
     static EpochUnit ofPrecision(SqlType type) {
         return new EpochUnit(
-                type,
-                type.getResolutionNanos(),
-                type.precision() % 3 == 1 ? END_OF_1979_NANOS : END_OF_1970_NANOS);
+                type, type.getResolutionNanos(), type.precision() % 3 == 1 ? END_OF_1979_NANOS : END_OF_1970_NANOS);
     }
 
     /** Returns the unit of a table whose {@code 'timestamp-unit'} is {@code declaredNanos}. A DATE always counts days. */
     public EpochUnit applyOption(@Nullable Long declaredNanos) {
-        return type.isDate() ? ofDeclared(type, NANOS_PER_DAY) : declaredNanos == null ? this : ofDeclared(type, declaredNanos);
+        return type.isDate()
+                ? ofDeclared(type, NANOS_PER_DAY)
+                : declaredNanos == null ? this : ofDeclared(type, declaredNanos);
     }
 
     /** Converts a binary integer. It accepts 0, which means the same in every unit, and often stands for no time. */

@@ -28,10 +28,10 @@ public final class TimestampFormatter {
             formatSecond(second);
         }
         if (precision == SqlType.DATE.precision()) {
-System.arraycopy(text, 0, target, index, DATE_LENGTH);
-return index + DATE_LENGTH;
-}
-System.arraycopy(text, 0, target, index, SECOND_LENGTH);
+            System.arraycopy(text, 0, target, index, DATE_LENGTH);
+            return index + DATE_LENGTH;
+        }
+        System.arraycopy(text, 0, target, index, SECOND_LENGTH);
         int end = index + SECOND_LENGTH;
         if (precision > 0) {
             end = putField(

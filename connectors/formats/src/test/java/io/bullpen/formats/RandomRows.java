@@ -74,7 +74,8 @@ final class RandomRows {
                         SqlType.DOUBLE,
                         SqlType.VARCHAR,
                         SqlType.ofDecimal(precision, random.nextInt(precision + 1)),
-                        SqlType.ofTimestamp(random.nextInt(10)), SqlType.DATE)
+                        SqlType.ofTimestamp(random.nextInt(10)),
+                        SqlType.DATE)
                 .get(random.nextInt(8));
     }
 
@@ -94,8 +95,7 @@ final class RandomRows {
                                 .multiply(BigInteger.valueOf(random.nextBoolean() ? 1 : drawLong()))
                                 .remainder(BigInteger.TEN.pow(type.precision())),
                         type.scale());
-            case TIMESTAMP ->
-                drawLong() / 2 / type.getResolutionNanos() * type.getResolutionNanos();
+            case TIMESTAMP -> drawLong() / 2 / type.getResolutionNanos() * type.getResolutionNanos();
         };
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.data;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * A SQL type, without nullability.
  *

@@ -1,6 +1,5 @@
 package io.bullpen.pgwire;
 
-import java.util.concurrent.TimeUnit;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.session.value.ValueText;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a result and the encoding that the client requested for each. */
@@ -54,8 +54,10 @@ record RowFormat(List<Column> columns, FormatCodes formats) {
             case NUMERIC ->
                 NumericCodec.write(
                         output, value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value);
-            case DATE -> output.writeInt(Math.toIntExact(TimeUnit.MICROSECONDS.toDays((Long) value / 1_000 - WireType.EPOCH_MICROS)));
-case TIMESTAMP -> output.writeLong(Math.floorDiv((Long) value, 1_000) - WireType.EPOCH_MICROS);
+            case DATE ->
+                output.writeInt(
+                        Math.toIntExact(TimeUnit.MICROSECONDS.toDays((Long) value / 1_000 - WireType.EPOCH_MICROS)));
+            case TIMESTAMP -> output.writeLong(Math.floorDiv((Long) value, 1_000) - WireType.EPOCH_MICROS);
             default -> writeText(output, value, type);
         }
     }

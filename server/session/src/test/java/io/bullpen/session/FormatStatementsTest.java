@@ -1,12 +1,12 @@
 package io.bullpen.session;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.bullpen.simulation.Simulator;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.simulation.Simulator;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,15 +133,24 @@ class FormatStatementsTest extends SessionFixture {
 
     @Test
     void readsAndComputesDates() throws Exception {
-        appendValue("trades", 0, "{\"millis\":%d,\"settles\":\"2027-01-11\",\"listed\":1,\"size\":\"n/a\"}".formatted(Simulator.START_EPOCH_MILLIS + 250));
+        appendValue(
+                "trades",
+                0,
+                "{\"millis\":%d,\"settles\":\"2027-01-11\",\"listed\":1,\"size\":\"n/a\"}"
+                        .formatted(Simulator.START_EPOCH_MILLIS + 250));
         execute("""
                 CREATE TABLE t (millis BIGINT, settles DATE, listed DATE, size VARCHAR, lots AS TRY_CAST(size AS INT),
                   ts AS TO_TIMESTAMP_LTZ(millis, 3), WATERMARK FOR ts AS ts) WITH ('topic' = 'trades', 'format' = 'json')""");
 
-        assertThat(queryRows("SELECT ts, ts::date, listed, settles > ts, settles = '2027-01-11', settles + INTERVAL '1' HOUR, lots FROM t LIMIT 1"))
+        assertThat(
+                        queryRows(
+                                "SELECT ts, ts::date, listed, settles > ts, settles = '2027-01-11', settles + INTERVAL '1' HOUR, lots FROM t LIMIT 1"))
                 .containsExactly("2027-01-08 00:00:00.25|2027-01-08|1970-01-02|t|t|2027-01-11 01:00:00|NULL");
-        assertThat(queryRows("SELECT CAST(DATE '2027-01-08' AS VARCHAR), CAST(TIMESTAMP '1969-12-31 23:00:00' AS DATE), TRY_CAST('7' AS INT), TRY_CAST(1e10 AS INT)"))
+        assertThat(
+                        queryRows(
+                                "SELECT CAST(DATE '2027-01-08' AS VARCHAR), CAST(TIMESTAMP '1969-12-31 23:00:00' AS DATE), TRY_CAST('7' AS INT), TRY_CAST(1e10 AS INT)"))
                 .containsExactly("2027-01-08|1969-12-31|7|NULL");
-        assertThatThrownBy(() -> queryRows("SELECT TRY_CAST(1 / (1 - 1) AS BIGINT)")).hasMessageContaining("zero");
+        assertThatThrownBy(() -> queryRows("SELECT TRY_CAST(1 / (1 - 1) AS BIGINT)"))
+                .hasMessageContaining("zero");
     }
 }

@@ -109,7 +109,7 @@ final class BindingContext {
     private boolean isNullable(ScalarFunction function, List<Expression> arguments) {
         return switch (function) {
             case IS_NULL -> false;
-case TRY_CAST -> true;
+            case TRY_CAST -> true;
             case COALESCE -> arguments.stream().allMatch(this::isNullable);
             case CASE ->
                 IntStream.range(0, arguments.size())

@@ -107,7 +107,8 @@ final class DialectRewriter {
             if (word.matches("date") && next.value().contains(":")) {
                 throw cursor.createSyntaxError(next, "a DATE has no time of day; remove it, or write TIMESTAMP");
             }
-            SqlType type = word.matches("date") ? SqlType.DATE : SqlType.ofTimestamp(Timestamps.computePrecision(nanos));
+            SqlType type =
+                    word.matches("date") ? SqlType.DATE : SqlType.ofTimestamp(Timestamps.computePrecision(nanos));
             appendOperand("CAST(%s AS \"%s\")".formatted(SqlScript.quoteString(next.value()), type), word);
         } else if (word.matches("as") && isInCall("try_cast")) {
             lines.add(new Line(", " + readTypeName(), word));

@@ -1,9 +1,9 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.expression.Call;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
@@ -154,9 +154,9 @@ final class ExpressionBinder {
             return ArrayBinder.resolveLength(context, scope, call.operand(0));
         }
         if (SqlNodes.getFunctionName(call).equals("TRY_CAST")) {
-return bindTryCast(call);
-}
-boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
+            return bindTryCast(call);
+        }
+        boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
         List<Expression> operands = new ArrayList<>();
         for (SqlNode operand : call.getOperandList()) {
             operands.add(

@@ -77,7 +77,9 @@ final class Literals {
             case TIMESTAMP -> {
                 Long nanos = Timestamps.tryParseTimestamp(trimmed);
                 boolean isDate = type.isDate() && !trimmed.contains(":");
-                yield nanos == null ? null : Literal.of(nanos, isDate ? type : SqlType.ofTimestamp(Timestamps.computePrecision(nanos)));
+                yield nanos == null
+                        ? null
+                        : Literal.of(nanos, isDate ? type : SqlType.ofTimestamp(Timestamps.computePrecision(nanos)));
             }
             case INTERVAL -> {
                 Long nanos = Intervals.tryParseDuration(trimmed);
@@ -99,8 +101,7 @@ final class Literals {
             }
             case INT, BIGINT, DECIMAL -> tryConvertNumber(new BigDecimal(text), type);
             case TIMESTAMP ->
-                type.kind() == TypeKind.TIMESTAMP
-                                && Long.parseLong(text) % type.getResolutionNanos() == 0
+                type.kind() == TypeKind.TIMESTAMP && Long.parseLong(text) % type.getResolutionNanos() == 0
                         ? new Literal(text, type)
                         : null;
             default -> null;

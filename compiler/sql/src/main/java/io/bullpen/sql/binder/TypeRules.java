@@ -36,9 +36,9 @@ final class TypeRules {
 
     /** Returns the type to which an operand of {@code type} is converted beside a compatible {@code other}. */
     static SqlType promoteType(SqlType type, SqlType other) {
-if (type.isDate() && !other.isDate()) {
-return SqlType.ofTimestamp(0);
-}
+        if (type.isDate() && !other.isDate()) {
+            return SqlType.ofTimestamp(0);
+        }
         if (NUMERIC_KINDS.indexOf(type.kind()) >= NUMERIC_KINDS.indexOf(other.kind())) {
             return type;
         }

@@ -50,7 +50,10 @@ public final class TypeParser {
             }
             case "timestamp", "timestamp_ltz", "timestamptz" -> readTimestamp(cursor);
             case "date" -> SqlType.DATE;
-            case "time" -> throw name.createError(SqlState.FEATURE_NOT_SUPPORTED, "type \"time\" is not supported; use TIMESTAMP with DATE_FORMAT(t, 'HH:mm')");
+            case "time" ->
+                throw name.createError(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "type \"time\" is not supported; use TIMESTAMP with DATE_FORMAT(t, 'HH:mm')");
             default ->
                 throw name.createError(
                         SqlState.FEATURE_NOT_SUPPORTED,

@@ -1,7 +1,7 @@
 package io.bullpen.formats.avro;
 
-import io.bullpen.formats.EpochUnit;
 import io.bullpen.data.SqlType;
+import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldType;
 import java.util.List;
 import org.apache.avro.LogicalTypes;
@@ -16,7 +16,9 @@ final class AvroFieldTypes {
         Long unitNanos = AvroSchemas.findUnitNanos(schema);
         if (unitNanos != null) {
             return new FieldType.Scalar(
-                    unitNanos == EpochUnit.NANOS_PER_DAY ? SqlType.DATE : SqlType.ofTimestamp(9 - (int) Math.log10(unitNanos.doubleValue())));
+                    unitNanos == EpochUnit.NANOS_PER_DAY
+                            ? SqlType.DATE
+                            : SqlType.ofTimestamp(9 - (int) Math.log10(unitNanos.doubleValue())));
         }
         if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
                 && decimal.getScale() <= SqlType.MAX_DECIMAL_PRECISION) {

@@ -1,10 +1,10 @@
 package io.bullpen.formats.avro;
 
-import io.bullpen.formats.EpochUnit;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
+import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldWriter;
 
 /** Writes a column in Avro's binary encoding. */

@@ -42,7 +42,8 @@ public final class AvroFormat implements RecordFormat {
             }
             return createPositionalParser(
                     selection.listReaders(),
-                    type -> EpochUnit.ofAssumed(type, AvroSchemas.getUnitNanos(type)).applyOption(table.timestampUnitNanos()));
+                    type -> EpochUnit.ofAssumed(type, AvroSchemas.getUnitNanos(type))
+                            .applyOption(table.timestampUnitNanos()));
         }
         SchemaCheck check = new SchemaCheck();
         RecordParser parser =

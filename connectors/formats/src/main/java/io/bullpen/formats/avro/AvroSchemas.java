@@ -77,9 +77,9 @@ final class AvroSchemas {
     /** Returns the unit in which Avro counts a TIMESTAMP of the given type. */
     static long getUnitNanos(SqlType type) {
         if (type.isDate()) {
-return EpochUnit.NANOS_PER_DAY;
-}
-return type.precision() <= 3 ? 1_000_000 : type.precision() <= 6 ? 1_000 : 1;
+            return EpochUnit.NANOS_PER_DAY;
+        }
+        return type.precision() <= 3 ? 1_000_000 : type.precision() <= 6 ? 1_000 : 1;
     }
 
     static Schema createSchema(SqlType type, @Nullable Long timestampUnitNanos) {
@@ -91,7 +91,10 @@ return type.precision() <= 3 ? 1_000_000 : type.precision() <= 6 ? 1_000 : 1;
             case VARCHAR -> Schema.create(Schema.Type.STRING);
             case DECIMAL ->
                 LogicalTypes.decimal(type.precision(), type.scale()).addToSchema(Schema.create(Schema.Type.BYTES));
-            case TIMESTAMP -> type.isDate() ? LogicalTypes.date().addToSchema(Schema.create(Schema.Type.INT)) : createTimestampSchema(Objects.requireNonNullElse(timestampUnitNanos, getUnitNanos(type)));
+            case TIMESTAMP ->
+                type.isDate()
+                        ? LogicalTypes.date().addToSchema(Schema.create(Schema.Type.INT))
+                        : createTimestampSchema(Objects.requireNonNullElse(timestampUnitNanos, getUnitNanos(type)));
         };
     }
 

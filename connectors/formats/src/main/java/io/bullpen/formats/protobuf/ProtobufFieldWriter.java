@@ -1,15 +1,15 @@
 package io.bullpen.formats.protobuf;
 
-import io.bullpen.data.SqlType;
-import io.bullpen.formats.TimestampFormatter;
 import com.google.protobuf.WireFormat;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.formats.Digits;
 import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldWriter;
+import io.bullpen.formats.TimestampFormatter;
 
 /** Writes a column as a field of the message that {@link ResultMessages} describes. */
 public final class ProtobufFieldWriter extends FieldWriter {
@@ -17,11 +17,11 @@ public final class ProtobufFieldWriter extends FieldWriter {
     private static final byte NANOS_TAG = (byte) MessageIndex.getTag(2, WireFormat.WIRETYPE_VARINT);
 
     private final int tag;
-private final TimestampFormatter dates;
+    private final TimestampFormatter dates;
 
     ProtobufFieldWriter(Column column, int index) {
         super(column.type(), "", true);
-dates = new TimestampFormatter(SqlType.DATE);
+        dates = new TimestampFormatter(SqlType.DATE);
         tag = MessageIndex.getTag(
                 index + 1,
                 WireFormat.FieldType.valueOf(ResultMessages.getType(type).name())
@@ -76,9 +76,9 @@ dates = new TimestampFormatter(SqlType.DATE);
     @Override
     public int putTimestamp(byte[] target, int index, int row) {
         if (type.isDate()) {
-return putLength(target, index, dates.putTimestamp(target, index + 1, words[row]));
-}
-target[index + 1] = SECONDS_TAG;
+            return putLength(target, index, dates.putTimestamp(target, index + 1, words[row]));
+        }
+        target[index + 1] = SECONDS_TAG;
         int secondsEnd = putUnsigned(target, index + 2, Math.floorDiv(words[row], EpochUnit.NANOS_PER_SECOND));
         target[secondsEnd] = NANOS_TAG;
         return putLength(

@@ -1,13 +1,12 @@
 package io.bullpen.formats.protobuf;
 
-import io.bullpen.data.SqlType;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bullpen.data.Column;
-import io.bullpen.data.TypeKind;
+import io.bullpen.data.SqlType;
 import io.bullpen.formats.SchemaNames;
 import java.util.List;
 import java.util.Locale;
@@ -59,7 +58,7 @@ final class ResultMessages {
     }
 
     static FieldDescriptor.Type getType(SqlType type) {
-return switch (type.kind()) {
+        return switch (type.kind()) {
             case BOOLEAN -> FieldDescriptor.Type.BOOL;
             case INT -> FieldDescriptor.Type.SINT32;
             case BIGINT, INTERVAL -> FieldDescriptor.Type.SINT64;

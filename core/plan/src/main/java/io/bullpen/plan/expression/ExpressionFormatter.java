@@ -1,10 +1,10 @@
 package io.bullpen.plan.expression;
 
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -36,7 +36,9 @@ record ExpressionFormatter(Function<ColumnReference, String> columnLabels) {
             case VARCHAR -> "'" + text.replace("'", "''") + "'";
             case TIMESTAMP -> {
                 Instant time = Instant.EPOCH.plusNanos(Long.parseLong(text));
-                yield literal.type().isDate() ? "DATE '" + LocalDate.ofInstant(time, ZoneOffset.UTC) + "'" : "TIMESTAMP '" + time + "'";
+                yield literal.type().isDate()
+                        ? "DATE '" + LocalDate.ofInstant(time, ZoneOffset.UTC) + "'"
+                        : "TIMESTAMP '" + time + "'";
             }
             case INTERVAL -> "INTERVAL '" + Duration.ofNanos(Long.parseLong(text)) + "'";
         };

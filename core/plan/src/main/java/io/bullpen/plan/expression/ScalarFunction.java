@@ -74,10 +74,10 @@ public enum ScalarFunction {
     /** Converts to the call's type. Casts to an integer truncate toward zero, and casts to a TIMESTAMP round down. */
     @Stored("CAST")
     CAST,
-/** Is {@link #CAST}, but yields NULL if the conversion fails. An error argument stays an error. */
-@Stored("TRY_CAST")
-TRY_CAST,
-/** Takes arguments of the call's type, or decimals of a lower scale. */
+    /** Is {@link #CAST}, but yields NULL if the conversion fails. An error argument stays an error. */
+    @Stored("TRY_CAST")
+    TRY_CAST,
+    /** Takes arguments of the call's type, or decimals of a lower scale. */
     @Stored("LEAST")
     LEAST,
     /** Takes the arguments of {@link #LEAST}. */
@@ -131,8 +131,8 @@ TRY_CAST,
     @Stored("DATE_TRUNC")
     DATE_TRUNC(TimeFunctions.DATE_TRUNC),
     @Stored("TO_TIMESTAMP_LTZ")
-TO_TIMESTAMP_LTZ(TimeFunctions.TO_TIMESTAMP_LTZ),
-@Stored("TIMESTAMP_DIFF")
+    TO_TIMESTAMP_LTZ(TimeFunctions.TO_TIMESTAMP_LTZ),
+    @Stored("TIMESTAMP_DIFF")
     TIMESTAMP_DIFF(TimeFunctions.TIMESTAMP_DIFF);
 
     @SuppressWarnings("ImmutableEnumChecker") // A definition holds only immutable lists and stateless functions.

@@ -1,12 +1,12 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.functions.Kernel;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
+import io.bullpen.functions.Kernel;
 import io.bullpen.functions.MathFunctions;
 import io.bullpen.functions.StrictKernel;
 import io.bullpen.functions.TimeFunctions;
@@ -118,7 +118,8 @@ final class CastKernels {
             case DECIMAL -> value -> ((BigDecimal) value).toPlainString();
             case TIMESTAMP -> {
                 String fraction = source.precision() <= 0 ? "" : "." + "S".repeat(source.precision());
-                DateTimeFormatter format = DateTimeFormatter.ofPattern(source.isDate() ? "uuuu-MM-dd" : "uuuu-MM-dd HH:mm:ss" + fraction, Locale.ROOT);
+                DateTimeFormatter format = DateTimeFormatter.ofPattern(
+                        source.isDate() ? "uuuu-MM-dd" : "uuuu-MM-dd HH:mm:ss" + fraction, Locale.ROOT);
                 yield value ->
                         format.format(Instant.ofEpochSecond(0, (Long) value).atOffset(ZoneOffset.UTC));
             }
@@ -170,6 +171,4 @@ final class CastKernels {
         result.getWords()[row] = nanos - Math.floorMod(nanos, result.getType().getResolutionNanos());
         return true;
     }
-
-    
 }

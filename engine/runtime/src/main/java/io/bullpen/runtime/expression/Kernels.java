@@ -35,7 +35,7 @@ final class Kernels {
             case CASE -> ConditionalKernels::computeCase;
             case COALESCE -> ConditionalKernels::computeCoalesce;
             case TRY_CAST -> CastKernels.createTryCast(first.type(), call.type());
-case CAST -> CastKernels.createCast(first.type(), call.type());
+            case CAST -> CastKernels.createCast(first.type(), call.type());
             default -> call.function().getDefinition().kernelFactory().apply(call.toFunctionCall());
         };
     }

@@ -71,7 +71,7 @@ public final class CatalogEditor {
             if (statements.getFirst().orReplace()) {
                 user.checkOwner(context.catalog(), statements.getFirst().name());
             }
-            return new QueryCreation(context, user.name(), sampler, this::getTail).createQueries(statements);
+            return new QueryCreation(context, user, sampler, this::getTail).createQueries(statements);
         });
         control.deferNewDataflows(creation);
         return creation;

@@ -39,7 +39,7 @@ final class OutputTopics {
     static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
         return context.log()
                 .createTopic(
-                        context.namespace().getResultTopic(draft.name()),
+                        draft.getTopic(context.namespace()),
                         draft.partitionCount(),
                         buildConfiguration(draft.options().retentionMillis()));
     }

@@ -35,14 +35,15 @@ final class QueryCreation {
     private static final int MAX_BATCH_SIZE = 100;
 
     private final ChangeContext context;
-    private final String owner;
+    private final SessionUser owner;
     private final StreamSampler sampler;
     private final Function<StreamEntry, StreamTail> tails;
     private final List<QueryVersion> versions = new ArrayList<>();
     private final List<StandingQuery> plannedQueries = new ArrayList<>();
     private final List<CompletableFuture<Void>> topicCreations = new ArrayList<>();
 
-    QueryCreation(ChangeContext context, String owner, StreamSampler sampler, Function<StreamEntry, StreamTail> tails) {
+    QueryCreation(
+            ChangeContext context, SessionUser owner, StreamSampler sampler, Function<StreamEntry, StreamTail> tails) {
         this.context = context;
         this.owner = owner;
         this.sampler = sampler;
@@ -88,6 +89,9 @@ final class QueryCreation {
     /** Returns false if {@code statement} has another stream or start than the batch. */
     private CompletableFuture<Boolean> tryAddQuery(Statement.CreateQuery statement) {
         TableChanges.checkNameIsFree(context.catalog(), statement.name());
+        if (statement.options().findTopic() != null) {
+            owner.checkAdministrator(context.catalog(), "choose a result topic");
+        }
         QueryRemoval.checkHasEnded(context.catalog(), statement.name());
         Supplier<CompletableFuture<Void>> topicRemoval = OutputTopics.prepareRemoval(context, statement.name());
         LogicalPlan plan = translateQuery(statement.query());
@@ -98,10 +102,12 @@ final class QueryCreation {
                 .thenCompose(planning -> {
                     QueryDraft provisional = QueryDraft.planOutput(
                             statement.name(), statement.query(), statement.options(), plan, planning);
-                    return topicRemoval
-                            .get()
-                            .thenCompose(_ -> provisional.registerSchema(
-                                    context.log(), context.namespace().getResultTopic(statement.name())))
+                    String chosenTopic = statement.options().findTopic();
+                    CompletableFuture<QueryDraft> prepared = chosenTopic == null
+                            ? topicRemoval.get().thenApply(_ -> provisional)
+                            : ChosenTopics.checkTopic(context, provisional, chosenTopic);
+                    return prepared.thenCompose(
+                                    draft -> draft.registerSchema(context.log(), draft.getTopic(context.namespace())))
                             .thenAcceptAsync(registered -> addQuery(registered, planning), context.executor());
                 })
                 .thenApply(_ -> true);
@@ -109,6 +115,10 @@ final class QueryCreation {
 
     private static boolean canShareBatch(QueryDraft earlier, Statement.CreateQuery statement, LogicalPlan plan) {
         return !earlier.name().equals(statement.name())
+                && (earlier.options().findTopic() == null
+                        || !earlier.options()
+                                .findTopic()
+                                .equals(statement.options().findTopic()))
                 && Objects.equals(
                         earlier.options().startNanos(), statement.options().startNanos())
                 && earlier.plan().findStream().equals(plan.findStream());
@@ -120,7 +130,7 @@ final class QueryCreation {
         QueryDraft draft = provisional.chooseStrategy(planning);
         topicCreations.add(topicCreation);
         plannedQueries.add(draft.toQuery(context.catalog().nextId() + versions.size(), Long.MIN_VALUE));
-        versions.add(QueryVersion.createFirst(draft, context.namespace().getResultTopic(draft.name()), owner));
+        versions.add(QueryVersion.createFirst(draft, draft.getTopic(context.namespace()), owner.name()));
     }
 
     private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan) {

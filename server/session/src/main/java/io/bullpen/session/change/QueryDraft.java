@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.formats.confluent.RegistryClient;
@@ -78,6 +79,15 @@ public record QueryDraft(
                         .thenApply(id ->
                                 new QueryDraft(name, sql, options, plan, partitioning, format, partitionCount, id))
                 : CompletableFuture.completedFuture(this);
+    }
+
+    QueryDraft withPartitionCount(int count) {
+        return new QueryDraft(name, sql, options, plan, partitioning, format, count, schemaId);
+    }
+
+    /** Returns the result topic of a new query. */
+    String getTopic(Namespace namespace) {
+        return Objects.requireNonNullElse(options.findTopic(), namespace.getResultTopic(name));
     }
 
     public StandingQuery toQuery(int id, long startNanos) {

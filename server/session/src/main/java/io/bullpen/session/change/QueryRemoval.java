@@ -25,6 +25,9 @@ final class QueryRemoval {
             return context.skipDrop(statement);
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
+        if (statement.purge()) {
+            ChosenTopics.refusePurge(dropped);
+        }
         DataflowEntry dataflow = CatalogLookup.getDataflow(
                 catalog, QueryLineage.of(catalog, dropped).getLastWriter());
         // A failed dataflow reaches no cut, and purged results need none.

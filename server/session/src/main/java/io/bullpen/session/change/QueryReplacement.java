@@ -66,6 +66,7 @@ final class QueryReplacement {
                 "stream",
                 old.query().plan().findStream().name(),
                 draft.plan().findStream().name());
+        checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
         checkUnchanged(
                 "'partitions'", old.query().partitionCount(), draft.options().partitionCount());

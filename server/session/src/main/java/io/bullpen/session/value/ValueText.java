@@ -1,6 +1,5 @@
 package io.bullpen.session.value;
 
-import java.time.LocalDate;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -9,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -46,8 +46,10 @@ public final class ValueText {
         return switch (value) {
             case Boolean flag -> flag ? "t" : "f";
             case BigDecimal decimal -> decimal.toPlainString();
-            case Long nanos when type.isDate() -> LocalDate.ofEpochDay(nanos / type.getResolutionNanos()).toString();
-case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos);
+            case Long nanos
+            when type.isDate() ->
+                LocalDate.ofEpochDay(nanos / type.getResolutionNanos()).toString();
+            case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos);
             default -> value.toString();
         };
     }
@@ -67,7 +69,7 @@ case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos)
                 case DOUBLE -> toFiniteDouble(parseNumber(text));
                 case DECIMAL -> rescaleDecimal(parseNumber(text), type);
                 case TIMESTAMP -> truncateTimestamp(parseTimestamp(text), type);
-};
+            };
         } catch (ArithmeticException _) {
             throw new QueryException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value \"%s\" does not fit type %s".formatted(text, type));

@@ -67,7 +67,8 @@ final class AvroRows implements ReferenceFormat {
             if (table.sources().get(index) instanceof ColumnSource.Field(List<PathStep> path)) {
                 Column column = table.columns().get(index);
                 FieldValue value = input.readColumn(column, getUnitNanos(column.type(), table));
-                if (table.timestampUnitNanos() == null && !column.type().isDate()
+                if (table.timestampUnitNanos() == null
+                        && !column.type().isDate()
                         && value instanceof FieldValue.Time(BigDecimal nanos)
                         && nanos.signum() > 0
                         && ColumnValues.isUnitError(nanos.longValue(), 1970)) {
@@ -93,13 +94,15 @@ final class AvroRows implements ReferenceFormat {
     }
 
     static long getUnitNanos(SqlType type, StreamTable table) {
-        return type.isDate() ? getUnitNanos(type) : Objects.requireNonNullElse(table.timestampUnitNanos(), getUnitNanos(type));
+        return type.isDate()
+                ? getUnitNanos(type)
+                : Objects.requireNonNullElse(table.timestampUnitNanos(), getUnitNanos(type));
     }
 
     static long getUnitNanos(SqlType type) {
         return switch (type.precision()) {
             case -1 -> ColumnValues.DAY_NANOS;
-case 0, 1, 2, 3 -> 1_000_000;
+            case 0, 1, 2, 3 -> 1_000_000;
             case 4, 5, 6 -> 1_000;
             default -> 1;
         };

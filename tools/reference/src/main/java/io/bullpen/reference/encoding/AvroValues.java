@@ -3,7 +3,6 @@ package io.bullpen.reference.encoding;
 import io.bullpen.data.Column;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.LogicalTypes;

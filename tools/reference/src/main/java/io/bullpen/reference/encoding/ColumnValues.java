@@ -1,6 +1,5 @@
 package io.bullpen.reference.encoding;
 
-import java.time.Duration;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -12,6 +11,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts parsed values to the types of columns. An {@link IOException} rejects the record. */
 final class ColumnValues {
     static final int MAX_DIGIT_COUNT = 1000;
-static final long DAY_NANOS = Duration.ofDays(1).toNanos();
+    static final long DAY_NANOS = Duration.ofDays(1).toNanos();
 
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?");
     private static final Pattern ZONED_TIME =
@@ -53,7 +53,10 @@ static final long DAY_NANOS = Duration.ofDays(1).toNanos();
                 case DECIMAL -> convertExact(findNumber(value), column.type());
                 case DOUBLE -> convertDouble(value);
                 case TIMESTAMP -> {
-                    Long nanos = findNanos(value, column.type().precision(), column.type().isDate() ? Long.valueOf(DAY_NANOS) : unitNanos);
+                    Long nanos = findNanos(
+                            value,
+                            column.type().precision(),
+                            column.type().isDate() ? Long.valueOf(DAY_NANOS) : unitNanos);
                     yield nanos == null
                             ? null
                             : TimeValues.truncateToPrecision(

@@ -87,17 +87,16 @@ final class ProtobufRows implements ReferenceFormat {
         UnknownFieldSet message = UnknownFieldSet.parseFrom(bytes);
         List<@Nullable FieldValue> values = new ArrayList<>();
         for (Column column : columns) {
-            values.add(decodeField(
-                    message.getField(values.size() + 1), getWireKind(column.type())));
+            values.add(decodeField(message.getField(values.size() + 1), getWireKind(column.type())));
         }
         return values;
     }
 
     private static TypeKind getWireKind(SqlType type) {
-return type.isDate() ? TypeKind.VARCHAR : type.kind();
-}
+        return type.isDate() ? TypeKind.VARCHAR : type.kind();
+    }
 
-private static UnknownFieldSet.Field.Builder encodeField(Object value, SqlType type) {
+    private static UnknownFieldSet.Field.Builder encodeField(Object value, SqlType type) {
         UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
         return switch (getWireKind(type)) {
             case BOOLEAN -> field.addVarint((Boolean) value ? 1 : 0);

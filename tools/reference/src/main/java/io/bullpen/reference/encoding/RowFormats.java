@@ -48,8 +48,11 @@ public final class RowFormats {
 
     /** Returns the first TIMESTAMP column of a result record, or null if it has none or was written with other columns. */
     public static @Nullable Long decodeFirstTimestamp(byte[] bytes, List<Column> columns, DataFormat format) {
-        int index =
-                columns.stream().map(column -> column.type().kind() == TypeKind.TIMESTAMP && !column.type().isDate()).toList().indexOf(true);
+        int index = columns.stream()
+                .map(column -> column.type().kind() == TypeKind.TIMESTAMP
+                        && !column.type().isDate())
+                .toList()
+                .indexOf(true);
         if (index < 0) {
             return null;
         }

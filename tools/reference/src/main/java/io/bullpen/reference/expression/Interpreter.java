@@ -48,7 +48,7 @@ public record Interpreter(List<String> columnNames) {
             case IS_NULL -> row -> evaluateIsNull(arguments.getFirst().evaluateRow(row));
             case CASE -> row -> evaluateCase(arguments, row);
             case TRY_CAST -> row -> evaluateTryCast(call, arguments.getFirst().evaluateRow(row));
-case COALESCE -> row -> evaluateCoalesce(arguments, row);
+            case COALESCE -> row -> evaluateCoalesce(arguments, row);
             // The other arguments are literals, which the function has already collected.
             case IN -> bindStrictCall(call, List.of(arguments.getFirst()));
             default -> bindStrictCall(call, arguments);
@@ -99,7 +99,8 @@ case COALESCE -> row -> evaluateCoalesce(arguments, row);
         if (value == null || value instanceof EvaluationError) {
             return value;
         }
-        Object converted = ValueCasts.castValue(value, call.arguments().getFirst().type(), call.type());
+        Object converted =
+                ValueCasts.castValue(value, call.arguments().getFirst().type(), call.type());
         return converted instanceof EvaluationError ? null : converted;
     }
 

@@ -90,8 +90,10 @@ final class StrictFunctions {
                 values -> TextValues.selectPart((String) values[0], (String) values[1], (Long) values[2]);
             case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
             case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
-            case TO_TIMESTAMP_LTZ -> values -> ExactNumbers.fitToType(ExactNumbers.toExact(values[0]).movePointRight(9 - type.precision()), SqlType.BIGINT);
-case TIMESTAMP_DIFF ->
+            case TO_TIMESTAMP_LTZ ->
+                values -> ExactNumbers.fitToType(
+                        ExactNumbers.toExact(values[0]).movePointRight(9 - type.precision()), SqlType.BIGINT);
+            case TIMESTAMP_DIFF ->
                 values -> {
                     BigDecimal nanos = ExactNumbers.toExact(values[2]).subtract(ExactNumbers.toExact(values[1]));
                     return ExactNumbers.fitToType(

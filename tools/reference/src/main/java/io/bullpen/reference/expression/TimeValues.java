@@ -61,15 +61,19 @@ public final class TimeValues {
 
     /** Returns ISO-8601 text without a zone, with exactly {@code precision} fractional digits. A DATE has no time. */
     public static String formatTimestamp(long nanos, int precision) {
-        return toDateTime(nanos).format(precision == SqlType.DATE.precision() ? DateTimeFormatter.ISO_LOCAL_DATE : FORMATTERS_BY_PRECISION.get(precision));
+        return toDateTime(nanos)
+                .format(
+                        precision == SqlType.DATE.precision()
+                                ? DateTimeFormatter.ISO_LOCAL_DATE
+                                : FORMATTERS_BY_PRECISION.get(precision));
     }
 
     /** Rounds down to {@code precision} fractional digits, or returns an overflow error. */
     public static Object truncateToPrecision(long nanos, int precision) {
         if (precision == SqlType.DATE.precision()) {
-return truncateToUnit("DAY", nanos);
-}
-long truncated = nanos - Math.floorMod(nanos, Math.powExact(10L, 9 - precision));
+            return truncateToUnit("DAY", nanos);
+        }
+        long truncated = nanos - Math.floorMod(nanos, Math.powExact(10L, 9 - precision));
         return truncated <= nanos ? (Object) truncated : EvaluationError.OVERFLOW;
     }
 
