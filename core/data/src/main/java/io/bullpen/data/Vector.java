@@ -150,6 +150,11 @@ public final class Vector {
         return (words[row] >> 63) ^ (wide ? highWords[row] : 0);
     }
 
+    /** Returns each row's high word XOR the sign extension of its word. Requires {@link #isWide}. */
+    public long[] getHighBits() {
+        return highWords;
+    }
+
     /** Stores a 128-bit two's-complement value. */
     public void setWide(int row, long high, long low) {
         words[row] = low;

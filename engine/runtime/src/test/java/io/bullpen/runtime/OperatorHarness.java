@@ -1,4 +1,5 @@
 package io.bullpen.runtime;
+import io.bullpen.runtime.expression.ExpressionScope;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,15 +24,17 @@ public final class OperatorHarness<T extends Operator> {
     private final Map<ColumnReference, Vector> inputs = new LinkedHashMap<>();
     private final List<ColumnReader> outputs = new ArrayList<>();
     private final List<List<Object>> outputRows = new ArrayList<>();
-    private final T operator;
+    private final ExpressionScope scope = new ExpressionScope(this::bindInput);
+private final T operator;
 
     public OperatorHarness(
             RandomGenerator random,
             BiFunction<InputBinder, BatchConsumer, T> factory,
             List<ColumnReference> outputColumns) {
         this.random = random;
-        operator = factory.apply(this::bindInput, this::collectOutput);
+        operator = factory.apply(scope, this::collectOutput);
         outputColumns.forEach(column -> outputs.add(operator.bindOutput(column)));
+scope.addConsumer(operator);
     }
 
     public T getOperator() {
@@ -45,7 +48,7 @@ public final class OperatorHarness<T extends Operator> {
                     Math.min(rows.size(), start + 1 + random.nextInt(random.nextBoolean() ? 8 : Vector.BATCH_CAPACITY));
             List<Map<String, Object>> batch = rows.subList(start, end);
             inputs.forEach((column, vector) -> fillVector(vector, column.name(), batch));
-            operator.acceptBatch(batch.size());
+            scope.acceptBatch(batch.size());
             start = end;
         }
     }

@@ -48,7 +48,10 @@ public final class ExactMoments {
         }
     }
 
-    public void clear() {
+    /** Adds the values of {@code other}, which must be another instance. */
+public void add(ExactMoments other) { sum.add(other.sum); squares.add(other.squares); count += other.count; }
+
+public void clear() {
         count = 0;
         sum.clear();
         squares.clear();

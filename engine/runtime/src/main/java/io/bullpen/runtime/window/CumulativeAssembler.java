@@ -12,7 +12,7 @@ final class CumulativeAssembler implements WindowAssembler {
     private final WindowSnapshots snapshots;
     private final long panesPerPeriod;
     private final long originIndex;
-    private final int[] totalGroups = new int[GroupBatch.CAPACITY];
+    
 
     CumulativeAssembler(Window window, PaneTable table, WindowSnapshots snapshots) {
         if (window.sizeNanos() % window.slideNanos() != 0) {
@@ -46,12 +46,5 @@ final class CumulativeAssembler implements WindowAssembler {
         }
     }
 
-    private void mergePane(Pane pane, Pane total) {
-        for (GroupBatch batch : pane.listBatches()) {
-            table.getOrCreateGroups(total, batch.getKeyIds(), batch.size(), totalGroups);
-            table.getAggregates().mergeGroups(AggregateTable.Scope.ALL, batch.getGroups(), totalGroups, batch.size());
-            snapshots.markChanged(totalGroups, batch.size());
-        }
-        table.removePane(pane);
-    }
+private void mergePane(Pane pane, Pane total) { for (GroupBatch batch : pane.listBatches()) { snapshots.markChanged(table.mergeGroups(batch, total), batch.size()); } table.removePane(pane); }
 }

@@ -21,7 +21,12 @@ final class GroupBatch {
         return groups;
     }
 
-    int size() {
+    GroupBatch selectRows(int[] rows, int count) {
+var selected = new GroupBatch(new int[count], new int[count]);
+for (int i = 0; i < count; i++) { selected.keyIds[i] = keyIds[rows[i]]; selected.groups[i] = groups[rows[i]]; }
+return selected; }
+
+int size() {
         return keyIds.length;
     }
 }

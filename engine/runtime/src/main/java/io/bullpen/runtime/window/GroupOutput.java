@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** The output of an operator that emits one row per group. A column is computed when it is first read in a batch. */
+/**
+ * The output of an operator that emits one row per group. A column is computed only for the rows that are read, so a group
+ * that fails a HAVING clause or a watchlist costs no other result.
+ */
 final class GroupOutput {
     private static final long SEQUENCE = -1;
 
@@ -77,7 +80,11 @@ final class GroupOutput {
                 computedBatchNumber = batchNumber;
                 computation.accept(batch, vector);
             }
-            return vector;
-        }
-    }
+            return vector; }
+
+@Override
+public void gatherRows(int[] rows, int count, Vector target) { computation.accept(batch.selectRows(rows, count), target); }
+
+@Override
+public boolean canSkipRows() { return true; } }
 }

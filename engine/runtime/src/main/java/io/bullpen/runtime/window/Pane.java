@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -99,19 +100,14 @@ final class Pane {
         return group;
     }
 
-    /** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
-    void getOrCreateGroups(int[] keyIds, int rowCount, int[] groups) {
-        int signBits = 0;
-        for (int row = 0; row < rowCount; row++) {
-            groups[row] = useGroup(keyIds[row]);
-            signBits |= groups[row] - 1;
-        }
-        for (int row = 0; signBits < 0 && row < rowCount; row++) {
-            if (groups[row] == AggregateTable.EMPTY_GROUP) {
-                groups[row] = getOrCreateGroup(keyIds[row]);
-            }
-        }
-    }
+/** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
+void assignGroups(int[] keyIds, GroupedRows batch) {
+int[] rows = batch.rows();
+int[] groups = batch.groups();
+int signBits = 0;
+for (int i = 0; i < batch.size(); i++) { groups[i] = useGroup(keyIds[rows[i]]); signBits |= groups[i] - 1; }
+for (int i = 0; signBits < 0 && i < batch.size(); i++) {
+if (groups[i] == AggregateTable.EMPTY_GROUP) { groups[i] = getOrCreateGroup(keyIds[rows[i]]); } } }
 
     /** Lets {@code keyRewriter} replace the key IDs of each batch. Afterwards all groups are indexed. */
     void renumberKeys(Consumer<GroupBatch> keyRewriter) {
@@ -169,7 +165,7 @@ final class Pane {
 
     int[] findGroups(int[] keyIds, int keyCount) {
         int[] groups = new int[keyCount];
-        getOrCreateGroups(keyIds, keyCount, groups);
+        for (int i = 0; i < keyCount; i++) { groups[i] = useGroup(keyIds[i]); }
         return groups;
     }
 }

@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window;
+import io.bullpen.runtime.Origin;
 
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -7,24 +8,34 @@ import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 
-/** Runs {@link PhysicalOperator.PaneAggregate}. The rows of a step may arrive in any order. */
+/**
+ * Runs {@link PhysicalOperator.PaneAggregate}. The rows of a step may arrive in any order. It reads them in the batch of
+ * their {@link Origin}, where the panes of all filters share the key IDs and the arguments, unless they are so few that
+ * a copy is cheaper.
+ */
 public final class PaneAggregateOperator extends PaneOperator {
 
-    private final AggregateTable.Input input;
+    private final Origin origin;
+private final BatchKeys originKeys;
+private final RowGrouper originRows;
+private final RowGrouper copiedRows;
 
     public PaneAggregateOperator(
             PhysicalOperator.PaneAggregate plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
         PaneGrid grid = new PaneGrid(plan.paneNanos(), 0);
-        super(new PaneTable(grid, plan.keys(), keys, aggregates, binder), plan.keys(), downstream);
-        input = plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder);
+        super(new PaneTable(grid, keys, aggregates), plan.keys(), downstream);
+        origin = binder.getOrigin();
+originKeys = BatchKeys.shareIn(origin.getScope(), listExpressions(plan.keys()));
+originRows = bindRows(plan, origin.getScope());
+copiedRows = bindRows(plan, binder);
 
         aggregates.getPartialVectors().forEach(output::exposeVector);
     }
 
     @Override
     public void acceptBatch(int rowCount) {
-        table.addBatch(rowCount, input);
+        if (originKeys.requestRows(rowCount)) { originRows.addRows(originKeys.readKeyIds(table.getKeys()), origin.readRows(), rowCount); } else { copiedRows.addBatch(rowCount); }
     }
 
     @Override
@@ -41,7 +52,11 @@ public final class PaneAggregateOperator extends PaneOperator {
         table.compactKeys();
     }
 
-    private void emitOldestPane(long timeNanos) {
+    private RowGrouper bindRows(PhysicalOperator.PaneAggregate plan, InputBinder binder) {
+AggregateTable aggregates = table.getAggregates();
+return new RowGrouper(table, listExpressions(plan.keys()), binder, plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder)); }
+
+private void emitOldestPane(long timeNanos) {
         Pane pane = table.getOldestPane();
         for (GroupBatch batch : pane.listBatches()) {
             table.getAggregates().computePartials(batch.getGroups(), batch.size());

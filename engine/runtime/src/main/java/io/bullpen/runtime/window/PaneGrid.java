@@ -33,26 +33,5 @@ record PaneGrid(long paneNanos, long phaseNanos) {
         return paneIndex * paneNanos + phaseNanos;
     }
 
-    /** Writes the pane index of each of the first {@code count} of {@code times}. Two adjacent panes need no division. */
-    void computePaneIndexes(long[] times, int count, long[] indexes) {
-        long earliest = Long.MAX_VALUE;
-        long latest = Long.MIN_VALUE;
-        for (int i = 0; i < count; i++) {
-            earliest = Math.min(earliest, times[i]);
-            latest = Math.max(latest, times[i]);
-        }
-        long lastIndex = getPaneIndex(latest);
-        if (getPaneIndex(earliest) == lastIndex) {
-            Arrays.fill(indexes, 0, count, lastIndex);
-        } else if (getPaneIndex(earliest) == lastIndex - 1) {
-            long boundaryNanos = getStartNanos(lastIndex);
-            for (int i = 0; i < count; i++) {
-                indexes[i] = lastIndex + ((times[i] - boundaryNanos) >> 63);
-            }
-        } else {
-            for (int i = 0; i < count; i++) {
-                indexes[i] = getPaneIndex(times[i]);
-            }
-        }
-    }
+
 }

@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window;
+import io.bullpen.plan.expression.Expression;
 
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.NamedExpression;
@@ -18,7 +19,9 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
         output = new GroupOutput(keys, table, downstream);
     }
 
-    /** Emits the groups that {@code step} has completed. */
+    static List<Expression> listExpressions(List<NamedExpression> keys) { return keys.stream().map(NamedExpression::expression).toList(); }
+
+/** Emits the groups that {@code step} has completed. */
     abstract void emitCompletedGroups(Step step);
 
     @Override

@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
@@ -20,20 +21,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the group of a row from its key and time. It holds only the panes that have a row. */
+/** The panes of an operator that have a row, with the keys and the aggregates to which they refer. */
 final class PaneTable {
 
     private final PaneGrid grid;
     private final SharedKeyTable sharedKeys;
     private final AggregateTable aggregates;
-    private final BoundColumns keyColumns;
-    private final ColumnReader timeColumn;
+    
     private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
-    private final BufferPool.Borrower borrower;
-    private final Supplier<int[]> keyIdBuffer;
-    private final Supplier<int[]> groupBuffer;
-    private final Supplier<Runs> runBuffer;
-    private final Supplier<Vector> paneIndexBuffer;
     private KeyTable keys;
     private long paneBytes;
 
@@ -43,25 +38,7 @@ final class PaneTable {
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
 
-    PaneTable(
-            PaneGrid grid,
-            List<NamedExpression> namedKeys,
-            SharedKeyTable sharedKeys,
-            AggregateTable aggregates,
-            InputBinder binder) {
-        this.grid = grid;
-        this.sharedKeys = sharedKeys;
-        keys = sharedKeys.getCurrentTable(0);
-        this.aggregates = aggregates;
-        keyColumns = new BoundColumns(
-                namedKeys.stream().map(NamedExpression::expression).toList(), binder);
-        timeColumn = binder.bind(PhysicalOperator.TIME);
-        borrower = binder.getPool().createBorrower();
-        keyIdBuffer = borrower.bindIndexArray();
-        groupBuffer = borrower.bindIndexArray();
-        runBuffer = borrower.bindBuffer(Runs.class, Runs::new);
-        paneIndexBuffer = borrower.bindVector(SqlType.BIGINT);
-    }
+PaneTable(PaneGrid grid, SharedKeyTable sharedKeys, AggregateTable aggregates) { this.grid = grid; this.sharedKeys = sharedKeys; this.aggregates = aggregates; keys = sharedKeys.getCurrentTable(0); }
 
     PaneGrid getGrid() {
         return grid;
@@ -91,28 +68,20 @@ final class PaneTable {
         return grid.getStartNanos(stepLastPaneIndex + 1);
     }
 
-    /** Passes the groups of the current batch to {@code input}. A step within one pane reads no times. */
-    void addBatch(int rowCount, AggregateTable.Input input) {
-        Vector[] rowKeys = keyColumns.readVectors();
-        Vector paneIndexes = stepFirstPaneIndex == stepLastPaneIndex ? null : computePaneIndexes(rowCount);
-        Runs runs = runBuffer.get();
-        if (runs.tryFindLongRuns(paneIndexes == null ? rowKeys : appendVector(rowKeys, paneIndexes), rowCount)) {
-            if (paneIndexes != null) {
-                paneIndexes.gather(paneIndexes, runs.getStarts(), runs.getCount());
-            }
-            Vector[] runKeys = keys.gatherRows(rowKeys, runs.getStarts(), runs.getCount());
-            input.addRuns(findGroups(runKeys, paneIndexes, runs.getCount()), runs);
-        } else {
-            input.addBatch(findGroups(rowKeys, paneIndexes, rowCount), rowCount);
-        }
-        borrower.returnBuffers();
-    }
+long getStepFirstPaneIndex() { return stepFirstPaneIndex; }
 
-    /** Sets {@code groups[i]} to the group of {@code pane} for {@code keyIds[i]}. */
-    void getOrCreateGroups(Pane pane, int[] keyIds, int rowCount, int[] groups) {
-        pane.reserveKeys(keys.size(), rowCount);
-        pane.getOrCreateGroups(keyIds, rowCount, groups);
-    }
+long getStepLastPaneIndex() { return stepLastPaneIndex; }
+
+/** Writes the group of each row of {@code batch}, which is that of {@code pane} for the row's element of {@code keyIds}. */
+void assignGroups(Pane pane, int[] keyIds, GroupedRows batch) { pane.reserveKeys(keys.size(), batch.size()); pane.assignGroups(keyIds, batch); }
+
+/** Adds each of {@code sources} to the group of its key in {@code target}, and returns those groups. */
+int[] mergeGroups(GroupBatch sources, Pane target) {
+int[] groups = new int[sources.size()];
+assignGroups(target, sources.getKeyIds(), GroupedRows.ofAllRows(groups, groups.length));
+aggregates.mergeGroups(AggregateTable.Scope.ALL, sources.getGroups(), groups, groups.length);
+return groups;
+}
 
     boolean isEmpty() {
         return panes.isEmpty();
@@ -135,14 +104,17 @@ final class PaneTable {
     Pane getOrCreatePane(long paneIndex) {
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
-            pane = new Pane(paneIndex, aggregates, nextLayout, change -> paneBytes += change);
+            pane = createDetachedPane(paneIndex, nextLayout);
             nextLayout = Pane.Layout.EMPTY;
             panes.put(paneIndex, pane);
         }
         return pane;
     }
 
-    void removePane(Pane pane) {
+    /** Returns a pane that is not among {@link #getPanes}. The caller releases its groups. */
+Pane createDetachedPane(long paneIndex, Pane.Layout layout) { return new Pane(paneIndex, aggregates, layout, change -> paneBytes += change); }
+
+void removePane(Pane pane) {
         panes.remove(pane.getIndex());
         nextLayout = pane.releaseGroups();
     }
@@ -170,47 +142,11 @@ final class PaneTable {
         return aggregates.getRetainedBytes() + paneBytes;
     }
 
-    private Vector computePaneIndexes(int rowCount) {
-        Vector paneIndexes = paneIndexBuffer.get();
-        paneIndexes.reset(rowCount);
-        grid.computePaneIndexes(timeColumn.read().getWords(), rowCount, paneIndexes.getWords());
-        return paneIndexes;
-    }
 
-    /** {@code paneIndexes} is null if the step is within one pane. */
-    private int[] findGroups(Vector[] rowKeys, @Nullable Vector paneIndexes, int rowCount) {
-        int[] keyIds = keyIdBuffer.get();
-        int[] groups = groupBuffer.get();
-        keys.internKeys(rowKeys, rowCount, keyIds);
-        if (paneIndexes != null && Runs.findRunEnd(paneIndexes.getWords(), 0, rowCount) < rowCount) {
-            assignGroupsByPane(paneIndexes.getWords(), keyIds, rowCount, groups);
-        } else {
-            long paneIndex =
-                    paneIndexes == null ? stepFirstPaneIndex : paneIndexes.getWords()[0];
-            getOrCreateGroups(getOrCreatePane(paneIndex), keyIds, rowCount, groups);
-        }
-        return groups;
-    }
 
-    private void assignGroupsByPane(long[] paneIndexes, int[] keyIds, int rowCount, int[] groups) {
-        // Rows usually alternate between two adjacent panes, and those have different elements here.
-        @Nullable Pane[] panesByParity = new Pane[2];
-        for (int row = 0; row < rowCount; row++) {
-            int parity = (int) paneIndexes[row] & 1;
-            Pane pane = panesByParity[parity];
-            if (pane == null || pane.getIndex() != paneIndexes[row]) {
-                int expectedRowCount = pane == null ? rowCount : 1;
-                pane = getOrCreatePane(paneIndexes[row]);
-                pane.reserveKeys(keys.size(), expectedRowCount);
-                panesByParity[parity] = pane;
-            }
-            groups[row] = pane.getOrCreateGroup(keyIds[row]);
-        }
-    }
 
-    private static Vector[] appendVector(Vector[] vectors, Vector last) {
-        Vector[] extended = Arrays.copyOf(vectors, vectors.length + 1);
-        extended[vectors.length] = last;
-        return extended;
-    }
+
+
+
+
 }

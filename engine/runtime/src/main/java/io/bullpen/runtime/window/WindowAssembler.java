@@ -1,7 +1,7 @@
 package io.bullpen.runtime.window;
 
 /** Combines the panes of a {@link PaneTable} into windows, and removes the panes that no later window contains. */
-sealed interface WindowAssembler permits CumulativeAssembler, SlidingAssembler {
+sealed interface WindowAssembler permits CumulativeAssembler, HopAssembler {
     /** Emits the windows that have a row and whose end is in (emittedIndex, limitIndex], in the order of their ends. */
     void emitWindows(long emittedIndex, long limitIndex, WindowConsumer consumer);
 

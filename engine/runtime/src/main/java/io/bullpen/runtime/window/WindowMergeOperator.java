@@ -17,7 +17,7 @@ import java.util.List;
 public final class WindowMergeOperator extends PaneOperator implements StatefulOperator {
     private final PaneGrid grid;
 
-    private final AggregateTable.Input input;
+    private final RowGrouper input;
     private final WindowSnapshots snapshots;
     private final WindowAssembler assembler;
 
@@ -35,15 +35,16 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
 
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
         super(
-                new PaneTable(PaneGrid.of(plan.window()), plan.keys(), keys, aggregates, binder),
+                new PaneTable(PaneGrid.of(plan.window()), keys, aggregates),
                 plan.keys(),
                 downstream);
         grid = table.getGrid();
-        input = aggregates.bindPartials(binder);
         snapshots = new WindowSnapshots(table);
+AggregateTable.Input partials = aggregates.bindPartials(binder);
+input = new RowGrouper(table, listExpressions(plan.keys()), binder, batch -> { partials.addRows(batch); snapshots.markChanged(batch.groups(), batch.size()); });
         assembler = switch (plan.window().kind()) {
             case TUMBLE, CUMULATE -> new CumulativeAssembler(plan.window(), table, snapshots);
-            case HOP -> new SlidingAssembler(plan.window(), table);
+            case HOP -> HopAssembler.create(plan.window(), table);
         };
 
         output.defineColumn(
@@ -57,13 +58,8 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
         }
     }
 
-    @Override
-    public void acceptBatch(int rowCount) {
-        table.addBatch(rowCount, (groups, _) -> {
-            input.addBatch(groups, rowCount);
-            snapshots.markChanged(groups, rowCount);
-        });
-    }
+@Override
+public void acceptBatch(int rowCount) { input.addBatch(rowCount); }
 
     @Override
     void emitCompletedGroups(Step step) {

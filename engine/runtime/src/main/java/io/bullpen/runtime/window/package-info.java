@@ -5,7 +5,7 @@
  * <pre>
  * rows --> PaneAggregateOperator --partial aggregates--> WindowMergeOperator --> window results
  *                                  as ordinary columns,    CumulativeAssembler: TUMBLE, CUMULATE
- *                                  through any filters,    SlidingAssembler: HOP
+ *                                  through any filters,    HopAssembler: HOP
  *                                  joins and exchanges     WindowSnapshots
  * </pre>
  *

@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window;
+import io.bullpen.runtime.expression.ExpressionScope;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -75,7 +76,9 @@ class WindowOperatorsTest {
                 new Window(Window.Kind.TUMBLE, PANE, PANE, 0),
                 new Window(Window.Kind.TUMBLE, 4 * PANE, 4 * PANE, -5 * PANE),
                 new Window(Window.Kind.HOP, 10 * PANE, 4 * PANE, 3 * PANE),
-                new Window(Window.Kind.HOP, 2 * PANE, 2 * PANE, 0),
+                new Window(Window.Kind.HOP, 9 * PANE, PANE, 0),
+new Window(Window.Kind.HOP, 15 * PANE, 2 * PANE, PANE),
+new Window(Window.Kind.HOP, 2 * PANE, 2 * PANE, 0),
                 new Window(Window.Kind.HOP, 2 * PANE, 5 * PANE, PANE),
                 new Window(Window.Kind.CUMULATE, 6 * PANE, PANE, 0),
                 new Window(Window.Kind.CUMULATE, 8 * PANE, 2 * PANE, 5 * PANE));
@@ -116,7 +119,7 @@ class WindowOperatorsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {PANE / 2, PANE, 4 * PANE})
-    void equalsOracleWhenLongRunsAreReducedToPartials(long stepNanos) {
+    void equalsOracleOnRowsInKeyOrder(long stepNanos) {
         List<AggregateCall> calls = Stream.of(
                         AggregateFunction.COUNT,
                         AggregateFunction.AVG,
@@ -160,7 +163,23 @@ class WindowOperatorsTest {
     }
 
     @Test
-    void returnsPositiveZeroIfAnAverageUnderflows() {
+void keepsNarrowValuesWhenTheFirstWideOneArrives() {
+List<AggregateCall> calls = listAllCalls().stream().filter(call -> NOTIONAL.equals(call.argument())).toList();
+PhysicalOperator.WindowMerge plan = createPlan(HOP, List.of(SYMBOL), calls);
+for (int narrowCount = 20; narrowCount < 200; narrowCount += 20) {
+List<Map<String, Object>> rows = drawRows(200);
+rows.subList(0, narrowCount).forEach(row -> row.put(NOTIONAL.name(), RandomValues.drawValue(random, NOTIONAL.type(), 0)));
+for (PhysicalOperator.WindowMerge variant : List.of(plan, plan.withOrderedInput())) {
+var harness = createHarness(variant);
+harness.feedRows(rows.subList(0, narrowCount));
+List<List<Object>> results = new ArrayList<>(harness.finishStep(new Step(Position.BEGINNING, getPosition(rows.get(narrowCount)), true)));
+harness.feedRows(rows.subList(narrowCount, rows.size()));
+results.addAll(finishAt(harness, 2 * CENTURY_NANOS));
+assertSameRows(results, WindowOracle.computeResults(plan, rows));
+}}}
+
+@Test
+void returnsPositiveZeroIfAnAverageUnderflows() {
         ColumnReference ratio = new ColumnReference("ratio", SqlType.DOUBLE);
         var harness = createHarness(createPlan(TUMBLE, List.of(), List.of(createCall(AggregateFunction.AVG, ratio))));
         harness.feedRows(List.of(createRow(0, ratio, -Double.MIN_VALUE), createRow(1, ratio, 0.0)));
@@ -229,7 +248,7 @@ class WindowOperatorsTest {
     void writesOnlyChangedGroupsToADelta() {
         var harness = createHarness(
                 createPlan(TUMBLE, List.of(QUANTITY), List.of(createCall(AggregateFunction.SUM, QUANTITY))));
-        harness.feedRows(LongStream.range(0, 10_000)
+        harness.feedRows(LongStream.range(0, 2 * Vector.BATCH_CAPACITY)
                 .mapToObj(key -> createRow(0, QUANTITY, key))
                 .toList());
         finishAt(harness, 1);
@@ -248,16 +267,16 @@ class WindowOperatorsTest {
                 .hasMessageContaining("version 9");
     }
 
-    @Test
-    void boundsMemoryWhenKeysAndDistinctValuesChurn() {
-        Window window = new Window(Window.Kind.HOP, 3 * PANE, PANE, 0);
+    @ParameterizedTest
+@ValueSource(ints = {3, 7})
+void boundsMemoryWhenKeysAndDistinctValuesChurn(int paneCount) { Window window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
         var harness = createHarness(createPlan(
                 window,
                 List.of(SYMBOL),
                 List.of(
                         createCall(AggregateFunction.COUNT_DISTINCT, SYMBOL),
                         createCall(AggregateFunction.MAX, SYMBOL))));
-        int keysPerPane = 1500;
+        int keysPerPane = 4500 / paneCount;
         long peakBytes = 0;
         for (int pane = 0; pane < 300; pane++) {
             long time = pane * PANE;
@@ -265,16 +284,16 @@ class WindowOperatorsTest {
                     .mapToObj(i -> createRow(time, SYMBOL, time + "/" + i))
                     .toList());
             assertThat(finishAt(harness, time + PANE))
-                    .hasSize(keysPerPane * Math.min(pane + 1, 3))
+                    .hasSize(keysPerPane * Math.min(pane + 1, paneCount))
                     .allMatch(row -> row.get(4).equals(1L) && row.get(5).equals(row.get(3)));
             peakBytes = Math.max(peakBytes, harness.getOperator().getRetainedBytes());
         }
         assertThat(peakBytes).isLessThan(16 << 20);
     }
 
-    @Test
-    void keepsSlidingSumsOfReturningKeysWhenKeyIdsChange() {
-        Window window = new Window(Window.Kind.HOP, 4 * PANE, PANE, 0);
+    @ParameterizedTest
+@ValueSource(ints = {4, 7})
+void keepsSlidingSumsOfReturningKeysWhenKeyIdsChange(int paneCount) { Window window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
         var harness = createHarness(
                 createPlan(window, List.of(QUANTITY), List.of(createCall(AggregateFunction.SUM, QUANTITY))));
         List<List<Long>> keysByPane = new ArrayList<>();
@@ -289,7 +308,7 @@ class WindowOperatorsTest {
 
             Map<Object, Object> actualSums = finishAt(harness, time + PANE).stream()
                     .collect(Collectors.toMap(row -> row.get(3), row -> row.get(4)));
-            Map<Long, Long> expectedSums = keysByPane.subList(Math.max(0, pane - 3), pane + 1).stream()
+            Map<Long, Long> expectedSums = keysByPane.subList(Math.max(0, pane + 1 - paneCount), pane + 1).stream()
                     .flatMap(List::stream)
                     .collect(Collectors.toMap(key -> key, key -> key, Long::sum));
             assertThat(actualSums.equals(expectedSums))
@@ -327,10 +346,11 @@ class WindowOperatorsTest {
     private List<List<Object>> runStep(
             PhysicalOperator.WindowMerge plan, Task task, List<Map<String, Object>> rows, Step step) {
         task.harness().getOperator().beginStep(step);
+// A pane copies its rows if it selects few, and otherwise reads them in place.
+int excludedCount = rows.size() == 1 ? 40 : random.nextInt(2);
         task.harness()
                 .feedRows(rows.stream()
-                        .filter(row -> task.ownsKey(plan.keys().stream().map(key -> row.get(key.name()))))
-                        .toList());
+                        .filter(row -> task.ownsKey(plan.keys().stream().map(key -> row.get(key.name())))).flatMap(row -> Stream.concat(drawExcludedRows(row, excludedCount), Stream.of(row))).toList());
         List<List<Object>> results = task.harness().finishStep(step);
         assertThat(results.stream().map(row -> (Long) row.get(1)).toList())
                 .isSorted()
@@ -345,7 +365,14 @@ class WindowOperatorsTest {
         return results;
     }
 
-    private List<Task> restoreTasks(PhysicalOperator.WindowMerge plan, List<Task> writers) {
+    private Stream<Map<String, Object>> drawExcludedRows(Map<String, Object> neighbor, int rowCount) {
+Map<String, Object> row = new HashMap<>(neighbor);
+row.put(WindowPipeline.SHARD.name(), WindowPipeline.EXCLUDED_SHARD);
+for (ColumnReference column : COLUMNS) { row.put(column.name(), random.nextInt(8) == 0 ? EvaluationError.OVERFLOW : RandomValues.drawValue(random, column.type(), 0.2)); }
+return Collections.nCopies(rowCount, row).stream();
+}
+
+private List<Task> restoreTasks(PhysicalOperator.WindowMerge plan, List<Task> writers) {
         int taskCount = random.nextInt(1, 4);
         List<Task> tasks = IntStream.range(0, taskCount)
                 .mapToObj(index -> new Task(index, taskCount, createHarness(plan), new ArrayList<>()))

@@ -1,4 +1,8 @@
 package io.bullpen.runtime.window;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import io.bullpen.runtime.expression.RowFilter;
+import io.bullpen.runtime.expression.ExpressionScope;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -19,15 +23,18 @@ import java.util.List;
 
 /**
  * Chains fine panes with an additional key, a combining aggregate that removes that key, and the window merge.
- * An ordered merge follows a single aggregate.
+ * An ordered merge follows a single aggregate. A filter first removes the rows of {@link #EXCLUDED_SHARD}.
  */
 final class WindowPipeline implements StatefulOperator {
     static final ColumnReference SHARD = new ColumnReference("shard", SqlType.INT);
-    static final Step UNBOUNDED_STEP = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
+    static final long EXCLUDED_SHARD = -1;
+static final Step UNBOUNDED_STEP = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
 
     private final List<Operator> stages = new ArrayList<>();
     private final WindowMergeOperator merge;
-    private boolean stepBegun;
+    private final ExpressionScope source;
+private ExpressionScope lastScope;
+private boolean stepBegun;
 
     WindowPipeline(PhysicalOperator.WindowMerge plan, long paneNanos, InputBinder binder, BatchConsumer downstream) {
         List<NamedExpression> shardedKeys = new ArrayList<>(plan.keys());
@@ -36,27 +43,23 @@ final class WindowPipeline implements StatefulOperator {
         var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
         var second = new PhysicalOperator.PaneAggregate(
                 paneNanos, plan.keys(), plan.calls().reversed(), true);
-        if (plan.ordered()) {
-            var ordered = new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false)
-                    .withOrderedInput();
-            stages.add(new PaneAggregateOperator(
-                    ordered, keys, binder, rowCount -> stages.get(1).acceptBatch(rowCount)));
-        } else {
-            stages.add(new PaneAggregateOperator(
-                    first,
-                    new SharedKeyTable(shardedKeys),
-                    binder,
-                    rowCount -> stages.get(1).acceptBatch(rowCount)));
-            stages.add(new PaneAggregateOperator(
-                    second, keys, this::bindLastStage, rowCount -> stages.get(2).acceptBatch(rowCount)));
-        }
-        merge = new WindowMergeOperator(plan, keys, this::bindLastStage, downstream);
-        stages.add(merge);
+source = new ExpressionScope(binder);
+lastScope = source.deriveScope(binder);
+source.addConsumer(lastScope.selectRowsOf(source, List.of(bindShardFilter())));
+if (plan.ordered()) {
+addPanes(new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false).withOrderedInput(), keys);
+} else {
+addPanes(first, new SharedKeyTable(shardedKeys));
+addPanes(second, keys);
+}
+merge = new WindowMergeOperator(plan, keys, lastScope, downstream);
+lastScope.addConsumer(merge);
+stages.add(merge);
     }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
-        return bindLastStage(column);
+        return merge.bindOutput(column);
     }
 
     @Override
@@ -71,7 +74,7 @@ final class WindowPipeline implements StatefulOperator {
         if (!stepBegun) {
             beginStep(UNBOUNDED_STEP);
         }
-        stages.getFirst().acceptBatch(rowCount);
+        source.acceptBatch(rowCount);
     }
 
     @Override
@@ -108,7 +111,16 @@ final class WindowPipeline implements StatefulOperator {
         return merge.getRetainedBytes();
     }
 
-    private ColumnReader bindLastStage(Expression expression) {
-        return stages.getLast().bindOutput((ColumnReference) expression);
-    }
+private void addPanes(PhysicalOperator.PaneAggregate plan, SharedKeyTable keys) {
+int index = stages.size();
+ExpressionScope output = source.deriveScope(column -> stages.get(index).bindOutput((ColumnReference) column));
+stages.add(new PaneAggregateOperator(plan, keys, lastScope, output));
+lastScope.addConsumer(stages.getLast());
+lastScope = output;
+}
+
+private RowFilter bindShardFilter() {
+ColumnReader shards = source.bind(SHARD);
+return mask -> IntStream.range(0, source.getRowCount()).filter(row -> Objects.equals(shards.read().getObject(row), EXCLUDED_SHARD)).forEach(mask::removeRow);
+}
 }

@@ -3,13 +3,14 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.Runs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An associative aggregate of each group, which is also commutative unless its input is ordered. In every method, row i
- * of the vectors belongs to {@code groups[i]}. Marked rows are skipped.
+ * An associative aggregate of each group, which is also commutative unless its input is ordered. Marked rows are skipped.
+ *
+ * <p>A batch is added in three phases: {@link #prepareBatch}, the {@link WordUpdate} in a loop that all accumulators
+ * share, and then the method for its {@link InputKind}, which adds whatever the word update has not.
  */
 interface Accumulator {
     /** Returns the partial columns. Their names are suffixes for the name of a call. */
@@ -18,28 +19,23 @@ interface Accumulator {
     /** Returns the expressions whose values {@link #addValues} takes. */
     List<Expression> getInputs();
 
-    /** Returns the method that a generated loop calls for each row, or null if there is none. */
+    /** Chooses a representation that can hold a batch of values or partials, whose first column is {@code values}. */
+    default void prepareBatch(Vector values) {}
+
+    /** Returns the method that a generated loop calls for each row in the current representation, if there is one. */
     default @Nullable WordUpdate findWordUpdate(InputKind kind) {
         return null;
     }
 
-    /** Adds whatever the word update has not added of a batch of values. */
-    default void addValues(Vector[] inputs, int[] groups, int rowCount) {}
+    default void addValues(Vector[] inputs, GroupedRows batch) {}
 
-    /** Adds whatever the word update has not added of a batch of partials. */
-    default void addPartials(Vector[] partials, int[] groups, int rowCount) {
-        addValues(partials, groups, rowCount);
+    default void addPartials(Vector[] partials, GroupedRows batch) {
+        addValues(partials, batch);
     }
 
-    /**
-     * Writes the state of each run of the plain {@code inputs} to {@code partials}, which are empty. Returns false if the
-     * values must be added one by one.
-     */
-    default boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
-        return false;
-    }
+    default void addGroups(GroupedRows batch) {}
 
-    /** Writes the state of {@code groups} to {@code partials}, which are empty. */
+    /** Writes the state of {@code groups[i]} to row i of {@code partials}, which are empty. */
     void writePartials(int[] groups, int rowCount, Vector[] partials);
 
     /** Removes the state that {@code groups} hold outside the {@link GroupStore}. */

@@ -34,7 +34,7 @@ final class AccumulatorSet {
             case COUNT_DISTINCT ->
                 shareState(call, function, DistinctAccumulator.class, () -> new DistinctAccumulator(getArgument(call)))
                         ::writeCounts;
-            case SUM -> addQuotient(call, _ -> 1);
+            case SUM -> getArgument(call).type().kind() == TypeKind.DOUBLE ? addQuotient(call, _ -> 1) : addIntegerSum(call)::writeSums;
             case AVG -> addQuotient(call, addCount(call)::getCount);
             case MIN, MAX ->
                 shareState(
@@ -73,15 +73,14 @@ final class AccumulatorSet {
                     () -> new DoubleSumAccumulator(argument, store));
             return (groups, rowCount, target) -> sum.writeQuotients(groups, rowCount, divisors, target);
         }
-        var sum = shareState(
-                call,
-                AggregateFunction.SUM,
-                IntegerSumAccumulator.class,
-                () -> new IntegerSumAccumulator(argument, store));
+        IntegerSumAccumulator sum = addIntegerSum(call);
         return (groups, rowCount, target) -> sum.writeQuotients(groups, rowCount, divisors, target);
     }
 
-    private ResultWriter addVariance(AggregateCall call) {
+    private IntegerSumAccumulator addIntegerSum(AggregateCall call) {
+return shareState(call, AggregateFunction.SUM, IntegerSumAccumulator.class, () -> new IntegerSumAccumulator(getArgument(call), store)); }
+
+private ResultWriter addVariance(AggregateCall call) {
         var moments = shareState(
                 call,
                 AggregateFunction.VAR_POP,

@@ -1,4 +1,6 @@
 package io.bullpen.runtime.window.aggregate;
+import java.util.Comparator;
+import java.util.HashMap;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
@@ -16,30 +18,31 @@ public final class AggregateTable {
     /** A group that always exists and never holds a row. It is a valid source of a merge, but not a target. */
     public static final int EMPTY_GROUP = 0;
 
-    private final GroupStore store = new GroupStore();
+    private static final Comparator<AggregateCall> CALL_ORDER = Comparator.comparing(AggregateCall::function).thenComparing(call -> call.type().kind()).thenComparingInt(call -> call.type().scale());
+
+private final GroupStore store = new GroupStore();
     private final List<ResultWriter> resultWriters;
     private final List<SharedAccumulator> accumulators;
-    private final Map<Scope, Merger> mergers = new EnumMap<>(Scope.class);
+    private final Map<Scope, BatchAdder> mergers = new EnumMap<>(Scope.class);
 
     /** If {@code ordered}, the caller must add each group's values and partials, and merge groups, in event order. */
     public AggregateTable(List<AggregateCall> calls, boolean ordered) {
         AccumulatorSet accumulatorSet = new AccumulatorSet(store, ordered);
-        resultWriters = calls.stream().map(accumulatorSet::addCall).toList();
+        // Tables whose calls differ only in their order then share the generated loops.
+Map<AggregateCall, ResultWriter> writers = new HashMap<>();
+calls.stream().sorted(CALL_ORDER).forEach(call -> writers.put(call, accumulatorSet.addCall(call)));
+resultWriters = calls.stream().map(writers::get).toList();
         accumulators = accumulatorSet.getAccumulators();
         store.allocateGroup();
     }
 
     /** Binds the arguments of the calls. */
     public Input bindValues(InputBinder binder) {
-        return new ValueInput(store, accumulators, binder);
+        return bindInput(InputKind.VALUES, binder);
     }
 
-    /** Binds the partial columns of the calls. */
-    public Input bindPartials(InputBinder binder) {
-        BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, accumulators);
-        BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
-        return (groups, rowCount) -> adder.addBatch(columns.readVectors(), groups, rowCount);
-    }
+/** Binds the partial columns of the calls. */
+public Input bindPartials(InputBinder binder) { return bindInput(InputKind.PARTIALS, binder); }
 
     public int allocateGroup() {
         return store.allocateGroup();
@@ -89,19 +92,17 @@ public final class AggregateTable {
         resultWriters.get(callIndex).writeResults(groups, rowCount, target);
     }
 
-    /** Adds the state of {@code sources[i]} to {@code targets[i]}. */
-    public void mergeGroups(Scope scope, int[] sources, int[] targets, int groupCount) {
-        mergers.computeIfAbsent(scope, this::createMerger).mergeGroups(sources, targets, groupCount);
-    }
+/** Adds the state of {@code sources[i]} to {@code targets[i]}. */
+public void mergeGroups(Scope scope, int[] sources, int[] targets, int groupCount) {
+mergers.computeIfAbsent(scope, this::createMerger).addBatch(new Vector[0], new GroupedRows(sources, targets, groupCount)); }
 
-    /** Reverses an earlier merge of the {@link Scope#SETS} of {@code sources}, which have not changed since. */
-    public void subtractSets(int[] sources, int[] targets, int groupCount) {
-        for (SharedAccumulator shared : accumulators) {
-            if (shared.accumulator() instanceof DistinctAccumulator distinct) {
-                distinct.subtractPartials(shared.computePartials(sources, groupCount), targets, groupCount);
-            }
-        }
-    }
+/**
+ * Adds the value sets of {@code sources[i]} to the multisets of {@code targets[i]} if {@code change} is 1, and removes them again if it is -1.
+ */
+public void addMultiplicities(int[] sources, int[] targets, int groupCount, int change) {
+for (SharedAccumulator shared : accumulators) {
+if (shared.accumulator() instanceof DistinctAccumulator distinct) { distinct.addMultiplicities(new GroupedRows(sources, targets, groupCount), change); }
+}}
 
     /** Empties the {@link Scope#SCALARS} of {@code groups}. */
     public void resetScalars(int[] groups, int groupCount) {
@@ -127,44 +128,28 @@ public final class AggregateTable {
         return byteCount;
     }
 
-    private Merger createMerger(Scope scope) {
-        List<SharedAccumulator> members = accumulators.stream()
-                .filter(shared -> scope.includes(shared.accumulator()))
-                .toList();
-        Input input = BatchAdder.bindOwnPartials(store, members);
-        return (sources, targets, count) -> {
-            members.forEach(shared -> shared.computePartials(sources, count));
-            input.addBatch(targets, count);
-        };
-    }
+private Input bindInput(InputKind kind, InputBinder binder) {
+BatchAdder adder = new BatchAdder(store, kind, accumulators);
+BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
+return batch -> adder.addBatch(columns.readVectors(), batch);
+}
 
-    private interface Merger {
-        void mergeGroups(int[] sources, int[] targets, int groupCount);
-    }
+private BatchAdder createMerger(Scope scope) {
+return new BatchAdder(store, InputKind.GROUPS, accumulators.stream().filter(shared -> scope.includes(shared.accumulator())).toList()); }
 
-    /** Bound input columns. */
-    @FunctionalInterface
-    public interface Input {
-        /** Adds row i of the current batch to {@code groups[i]}. */
-        void addBatch(int[] groups, int rowCount);
 
-        /** Adds run i of the current batch to {@code groups[i]}. May overwrite an element of {@code groups} per row. */
-        default void addRuns(int[] groups, Runs runs) {
-            runs.expandToRows(groups);
-            addBatch(groups, runs.getRowCount());
-        }
-    }
 
-    /** A part of the state of a group. */
-    public enum Scope {
-        ALL,
-        /** The states whose size does not grow with the number of rows. */
-        SCALARS,
-        /** The value sets of {@code COUNT(DISTINCT)}. */
-        SETS;
+/** Bound input columns. */
+@FunctionalInterface
+public interface Input {
+/** Adds rows of the current batch to their groups. */
+void addRows(GroupedRows batch); }
 
-        private boolean includes(Accumulator accumulator) {
-            return this == ALL || this == (accumulator instanceof DistinctAccumulator ? SETS : SCALARS);
-        }
-    }
+/** A part of the state of a group. */
+public enum Scope {
+ALL,
+/** All but the value sets of {@code COUNT(DISTINCT)}, whose size grows with the number of rows. */
+SCALARS;
+
+private boolean includes(Accumulator accumulator) { return this == ALL || !(accumulator instanceof DistinctAccumulator); } }
 }

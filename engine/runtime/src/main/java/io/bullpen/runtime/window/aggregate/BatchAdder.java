@@ -2,28 +2,27 @@ package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
-/** Adds batches to a list of accumulators, and runs their {@link WordUpdate}s together in generated loops. */
+/**
+ * Adds batches to a list of accumulators, and runs their {@link WordUpdate}s together in generated loops. The loops
+ * handle only what the input has held so far, and are replaced at the first NULL or wide value of a column.
+ */
 final class BatchAdder {
     /** Keeps a loop small enough for the JIT compiler to inline every call. */
     private static final int MAX_UPDATES_PER_LOOP = 12;
 
-    private static final byte[] ALL_PRESENT = new byte[Vector.BATCH_CAPACITY];
-    private static final long[] ALL_ZEROS = new long[Vector.BATCH_CAPACITY];
-
     private final GroupStore store;
     private final InputKind kind;
     private final List<Expression> columns;
-    private final List<Member> members;
-    private final List<Pass> passes;
-    private final long[][] words;
-    private final byte[][] marks;
+    private final LoopColumn[] loopColumns;
+    private final Member[] members;
+    private Pass[] passes = {};
 
     BatchAdder(GroupStore store, InputKind kind, List<SharedAccumulator> targets) {
         this.store = store;
@@ -32,14 +31,8 @@ final class BatchAdder {
                 .flatMap(shared -> shared.listInputs(kind).stream())
                 .distinct()
                 .toList();
-        members = targets.stream().map(Member::new).toList();
-        passes = members.stream()
-                .filter(member -> member.accumulator.findWordUpdate(kind) != null)
-                .gather(Gatherers.windowFixed(MAX_UPDATES_PER_LOOP))
-                .map(Pass::new)
-                .toList();
-        words = new long[columns.size()][];
-        marks = new byte[columns.size()][];
+        loopColumns = columns.stream().map(_ -> new LoopColumn()).toArray(LoopColumn[]::new);
+        members = targets.stream().map(Member::new).toArray(Member[]::new);
     }
 
     /** Returns an input that adds what the {@link SharedAccumulator#partials} of {@code targets} hold at that time. */
@@ -48,7 +41,7 @@ final class BatchAdder {
         Vector[] partials = targets.stream()
                 .flatMap(shared -> Arrays.stream(shared.partials()))
                 .toArray(Vector[]::new);
-        return (groups, rowCount) -> adder.addBatch(partials, groups, rowCount);
+        return batch -> adder.addBatch(partials, batch);
     }
 
     /** Returns the distinct inputs of all accumulators. */
@@ -56,93 +49,88 @@ final class BatchAdder {
         return columns;
     }
 
-    /** Adds row i of {@code vectors}, which hold {@link #getColumns}, to {@code groups[i]}. */
-    void addBatch(Vector[] vectors, int[] groups, int rowCount) {
-        boolean anyMarked = false;
-        for (int i = 0; i < vectors.length; i++) {
-            words[i] = vectors[i].isWide() ? ALL_ZEROS : vectors[i].getWords();
-            marks[i] = vectors[i].hasMarks() ? vectors[i].useMarks() : ALL_PRESENT;
-            anyMarked |= vectors[i].hasMarks();
-        }
-        if (!passes.isEmpty()) {
-            store.prefetchGroups(groups, rowCount);
+    /** Adds rows of {@code vectors}, which hold {@link #getColumns}. */
+    void addBatch(Vector[] vectors, GroupedRows batch) {
+        prepareLoops(vectors);
+        if (passes.length > 0) {
+            store.prefetchGroups(batch.groups(), batch.size());
         }
         for (Pass pass : passes) {
-            pass.getLoop(anyMarked).addRows(pass.accumulators, words, marks, store.getWords(), groups, rowCount);
+            pass.loop.addRows(pass.accumulators, loopColumns, store.getWords(), batch.rows(), batch.groups(), batch.size());
         }
         for (Member member : members) {
-            member.addRemainder(vectors, groups, rowCount);
+            member.addRemainder(batch);
         }
     }
 
-    /** Writes the state of each run of {@code vectors} to the targets' partials, or returns false if one cannot. */
-    boolean tryReduceRuns(Vector[] vectors, Runs runs) {
-        for (Vector vector : vectors) {
-            if (!vector.isPlain()) {
-                return false;
-            }
+    private void prepareLoops(Vector[] vectors) {
+        for (int i = 0; i < vectors.length; i++) {
+            loopColumns[i].setVector(vectors[i]);
         }
+        boolean changed = false;
         for (Member member : members) {
-            if (!member.shared.tryReduceRuns(member.selectInputs(vectors), runs)) {
-                return false;
-            }
+            changed |= member.prepareBatch(vectors);
         }
-        return true;
+        if (changed) {
+            passes = Arrays.stream(members)
+                    .filter(member -> member.update != null)
+                    .gather(Gatherers.windowFixed(MAX_UPDATES_PER_LOOP))
+                    .map(Pass::new)
+                    .toArray(Pass[]::new);
+        }
     }
 
     /** An accumulator and the indexes of its inputs among {@code columns}. */
     private final class Member {
-        private final SharedAccumulator shared;
         private final Accumulator accumulator;
-        private final int[] columnIndexes;
+        private final List<Integer> columnIndexes;
         private final Vector[] inputs;
+        private @Nullable WordUpdate update;
+        private boolean marked;
 
         Member(SharedAccumulator shared) {
-            this.shared = shared;
             accumulator = shared.accumulator();
-            columnIndexes =
-                    shared.listInputs(kind).stream().mapToInt(columns::indexOf).toArray();
-            inputs = new Vector[columnIndexes.length];
+            columnIndexes = shared.listInputs(kind).stream().map(columns::indexOf).toList();
+            inputs = new Vector[columnIndexes.size()];
+        }
+
+        /** Returns true if the batch needs another call than the previous one. */
+        boolean prepareBatch(Vector[] vectors) {
+            WordUpdate previousUpdate = update;
+            boolean previouslyMarked = marked;
+            for (int i = 0; i < inputs.length; i++) {
+                inputs[i] = vectors[columnIndexes.get(i)];
+            }
+            if (inputs.length > 0) {
+                accumulator.prepareBatch(inputs[0]);
+                marked = loopColumns[columnIndexes.getFirst()].canHaveMarks();
+            }
+            update = accumulator.findWordUpdate(kind);
+            return marked != previouslyMarked || !Objects.equals(update, previousUpdate);
         }
 
         UpdateCall createCall() {
-            return new UpdateCall(
-                    Objects.requireNonNull(accumulator.findWordUpdate(kind)),
-                    Arrays.stream(columnIndexes).boxed().toList());
+            return new UpdateCall(Objects.requireNonNull(update), columnIndexes, marked);
         }
 
-        void addRemainder(Vector[] vectors, int[] groups, int rowCount) {
+        void addRemainder(GroupedRows batch) {
             switch (kind) {
-                case VALUES -> accumulator.addValues(selectInputs(vectors), groups, rowCount);
-                case PARTIALS -> accumulator.addPartials(selectInputs(vectors), groups, rowCount);
+                case VALUES -> accumulator.addValues(inputs, batch);
+                case PARTIALS -> accumulator.addPartials(inputs, batch);
+                case GROUPS -> accumulator.addGroups(batch);
             }
-        }
-
-        Vector[] selectInputs(Vector[] vectors) {
-            for (int i = 0; i < inputs.length; i++) {
-                inputs[i] = vectors[columnIndexes[i]];
-            }
-            return inputs;
         }
     }
 
     /** The accumulators that share one loop. */
     private final class Pass {
         private final Accumulator[] accumulators;
-        private final UpdateLoop plainLoop;
-        private final UpdateLoop markedLoop;
+        private final UpdateLoop loop;
 
         Pass(List<Member> passMembers) {
-            accumulators =
-                    passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
-            List<UpdateCall> calls =
-                    passMembers.stream().map(Member::createCall).toList();
-            plainLoop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(calls, store.getStride(), false));
-            markedLoop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(calls, store.getStride(), true));
-        }
-
-        UpdateLoop getLoop(boolean marked) {
-            return marked ? markedLoop : plainLoop;
+            accumulators = passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
+            List<UpdateCall> calls = passMembers.stream().map(Member::createCall).toList();
+            loop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(kind, calls, store.getStride()));
         }
     }
 }

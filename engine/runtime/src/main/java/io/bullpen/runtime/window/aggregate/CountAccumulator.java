@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
@@ -13,11 +14,15 @@ final class CountAccumulator implements Accumulator {
     private final @Nullable Expression argument;
     private final GroupStore store;
     private final int offset;
+private final WordUpdate rowUpdate;
+private final WordUpdate countUpdate;
 
     CountAccumulator(@Nullable Expression argument, GroupStore store) {
         this.argument = argument;
         this.store = store;
         offset = store.reserveWords(0);
+rowUpdate = new WordUpdate(getClass(), "addRow", offset, null);
+countUpdate = new WordUpdate(getClass(), "addCount", offset, null, Operand.FIRST_WORD);
     }
 
     @Override
@@ -30,13 +35,8 @@ final class CountAccumulator implements Accumulator {
         return argument == null ? List.of() : List.of(argument);
     }
 
-    @Override
-    public WordUpdate findWordUpdate(InputKind kind) {
-        return switch (kind) {
-            case VALUES -> new WordUpdate(getClass(), "addRow", offset, 0, null);
-            case PARTIALS -> new WordUpdate(getClass(), "addCount", offset, 1, null);
-        };
-    }
+@Override
+public WordUpdate findWordUpdate(InputKind kind) { return kind == InputKind.VALUES ? rowUpdate : countUpdate; }
 
     void addRow(long[] state, int index) {
         state[index]++;
@@ -46,14 +46,7 @@ final class CountAccumulator implements Accumulator {
         state[index] += count;
     }
 
-    @Override
-    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
-        int[] starts = runs.getStarts();
-        for (int run = 0; run < runs.getCount(); run++) {
-            partials[0].getWords()[run] = (long) starts[run + 1] - starts[run];
-        }
-        return true;
-    }
+
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {

@@ -12,91 +12,102 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /**
- * The set of an argument's values. A group maps the ID of each value to the number of partials that contained it, so a
- * partial can be subtracted again. A partial is the size of the set and then its values.
+ * The set of an argument's values, as IDs. A partial is the size of the set and then its values. The group of a sliding
+ * window has <em>multiplicities</em> instead of a set: for each ID, the number of its panes that contain it.
  */
-final class DistinctAccumulator extends ObjectAccumulator<Int2IntOpenHashMap> {
+final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     private static final int MIN_COMPACTION_SIZE = 1 << 14;
-    private static final long SET_OVERHEAD_BYTES = 112;
-    private static final long ENTRY_BYTES = 16;
+    private static final long MAP_OVERHEAD_BYTES = 112;
+    private static final long MAP_ENTRY_BYTES = 16;
 
+    private final GroupObjects<Int2IntOpenHashMap> multiplicities = new GroupObjects<>(
+            () -> new Int2IntOpenHashMap(2), counts -> MAP_OVERHEAD_BYTES + counts.size() * MAP_ENTRY_BYTES);
     private final KeyTable values;
+    private final Vector[] selectedValues;
     private final Vector[] decodedValues;
     private int[] valueIds = {};
     private long compactionSize = MIN_COMPACTION_SIZE;
 
     DistinctAccumulator(Expression argument) {
-        super(
-                argument,
-                new GroupObjects<>(
-                        () -> new Int2IntOpenHashMap(2), set -> SET_OVERHEAD_BYTES + set.size() * ENTRY_BYTES));
+        super(argument, new GroupObjects<>(IdSet::new, IdSet::getRetainedBytes));
         values = new KeyTable(List.of(argument.type()));
+        selectedValues = new Vector[] {new Vector(argument.type())};
         decodedValues = new Vector[] {new Vector(argument.type())};
     }
 
     @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        internValues(inputs, rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            if (inputs[0].getMark(row) == Vector.PRESENT) {
-                objects.getOrCreateObject(groups[row]).put(valueIds[row], 1);
+    public void addValues(Vector[] inputs, GroupedRows batch) {
+        Vector selected = selectedValues[0];
+        selected.gather(inputs[0], batch.rows(), batch.size());
+        internValues(selectedValues, batch.size());
+        for (int i = 0; i < batch.size(); i++) {
+            if (selected.getMark(i) == Vector.PRESENT) {
+                objects.getOrCreateObject(batch.groups()[i]).add(valueIds[i]);
             }
         }
     }
 
     @Override
-    void serializeObject(Int2IntOpenHashMap set, ByteWriter target) {
-        // In hash order, the values would form long probe sequences in a receiving set while it is still small.
-        int[] sortedIds = set.keySet().toIntArray();
-        Arrays.sort(sortedIds);
-        target.writeVarint(sortedIds.length);
-        values.writeKeys(target, sortedIds, sortedIds.length);
+    void addObject(IdSet target, IdSet source) {
+        target.addAll(source);
     }
 
     @Override
-    void addSerialized(Int2IntOpenHashMap set, ByteReader source) {
-        int valueCount = readValues(source);
-        for (int i = 0; i < valueCount; i++) {
-            set.addTo(valueIds[i], 1);
-        }
-    }
-
-    /** Reverses an earlier {@link #addPartials} of equal partials. */
-    void subtractPartials(Vector[] partials, int[] groups, int rowCount) {
-        applyPartials(partials[0], groups, rowCount, (set, source) -> {
-            int valueCount = readValues(source);
-            for (int i = 0; i < valueCount; i++) {
-                if (set.addTo(valueIds[i], -1) == 1) {
-                    set.remove(valueIds[i]);
-                }
-            }
-        });
-    }
-
-    void writeCounts(int[] groups, int rowCount, Vector target) {
-        for (int row = 0; row < rowCount; row++) {
-            Int2IntOpenHashMap set = objects.findObject(groups[row]);
-            target.getWords()[row] = set == null ? 0 : set.size();
-        }
+    void serializeObject(IdSet set, ByteWriter target) {
+        int[] ids = set.listIds();
+        target.writeVarint(ids.length);
+        values.writeKeys(target, ids, ids.length);
     }
 
     @Override
-    public long getRetainedBytes() {
-        return super.getRetainedBytes() + values.getRetainedBytes();
-    }
-
-    /** Reads a partial into {@code valueIds} and returns its size. */
-    private int readValues(ByteReader source) {
+    void addSerialized(IdSet set, ByteReader source) {
         int valueCount = source.readVarintAsInt();
         VectorCodec.readRows(source, decodedValues[0], valueCount);
         internValues(decodedValues, valueCount);
         if (decodedValues[0].getDictionary().size() > compactionSize) {
             decodedValues[0].setDictionary(new StringDictionary());
         }
-        return valueCount;
+        for (int i = 0; i < valueCount; i++) {
+            set.add(valueIds[i]);
+        }
+    }
+
+    /** Adds {@code change} to the multiplicity of each value of the source groups. */
+    void addMultiplicities(GroupedRows batch, int change) {
+        for (int i = 0; i < batch.size(); i++) {
+            IdSet source = objects.findObject(batch.rows()[i]);
+            if (source == null) {
+                continue;
+            }
+            Int2IntOpenHashMap counts = multiplicities.getOrCreateObject(batch.groups()[i]);
+            for (int id : source.listIds()) {
+                if (counts.addTo(id, change) == -change) {
+                    counts.remove(id);
+                }
+            }
+        }
+    }
+
+    void writeCounts(int[] groups, int rowCount, Vector target) {
+        for (int row = 0; row < rowCount; row++) {
+            IdSet set = objects.findObject(groups[row]);
+            Int2IntOpenHashMap counts = multiplicities.findObject(groups[row]);
+            target.getWords()[row] = (set == null ? 0L : set.size()) + (counts == null ? 0 : counts.size());
+        }
+    }
+
+    @Override
+    public void removeObjects(int[] groups, int groupCount) {
+        super.removeObjects(groups, groupCount);
+        multiplicities.removeObjects(groups, groupCount);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return super.getRetainedBytes() + multiplicities.getRetainedBytes() + values.getRetainedBytes();
     }
 
     private void internValues(Vector[] input, int valueCount) {
@@ -107,19 +118,19 @@ final class DistinctAccumulator extends ObjectAccumulator<Int2IntOpenHashMap> {
         values.internKeys(input, valueCount, valueIds);
     }
 
+    /** A value that has a multiplicity is also in the set of a pane. */
     private void removeUnusedValues() {
         BitSet used = new BitSet(values.size());
-        objects.streamObjects().forEach(set -> set.keySet().intStream().forEach(used::set));
+        objects.streamObjects().flatMapToInt(set -> Arrays.stream(set.listIds())).forEach(used::set);
         int[] usedIds = used.stream().toArray();
         values.retainKeys(usedIds, usedIds.length);
-        objects.streamObjects().forEach(set -> {
-            Int2IntOpenHashMap previous = set.clone();
-            set.clear();
-            previous.int2IntEntrySet()
-                    .fastForEach(
-                            entry -> set.put(Arrays.binarySearch(usedIds, entry.getIntKey()), entry.getIntValue()));
+        IntUnaryOperator newIds = id -> Arrays.binarySearch(usedIds, id);
+        objects.updateObjects(set -> set.replaceIds(newIds));
+        multiplicities.updateObjects(counts -> {
+            Int2IntOpenHashMap previous = counts.clone();
+            counts.clear();
+            previous.int2IntEntrySet().fastForEach(entry -> counts.put(newIds.applyAsInt(entry.getIntKey()), entry.getIntValue()));
         });
-        compactionSize = MIN_COMPACTION_SIZE
-                + 2 * objects.streamObjects().mapToLong(Map::size).sum();
+        compactionSize = MIN_COMPACTION_SIZE + 2 * objects.streamObjects().mapToLong(IdSet::size).sum();
     }
 }

@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -21,12 +22,16 @@ final class DoubleSumAccumulator implements Accumulator {
     private final PresenceBit presence;
     private final int offset;
     private final Residues residues;
+private final WordUpdate valueUpdate;
+private final WordUpdate sumUpdate;
 
     DoubleSumAccumulator(Expression argument, GroupStore store) {
         this.store = store;
         presence = store.reservePresenceBit();
         offset = store.reserveWords(0, 0);
         residues = new Residues(argument);
+valueUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
+sumUpdate = new WordUpdate(getClass(), "addWords", offset, presence, Operand.FIRST_WORD, Operand.SECOND_WORD, Operand.GROUP);
     }
 
     @Override
@@ -42,20 +47,12 @@ final class DoubleSumAccumulator implements Accumulator {
         return residues.getInputs();
     }
 
-    @Override
-    public WordUpdate findWordUpdate(InputKind kind) {
-        return switch (kind) {
-            case VALUES -> new WordUpdate(getClass(), "addWord", offset, 1, presence);
-            case PARTIALS -> new WordUpdate(getClass(), "addWords", offset, 2, presence);
-        };
-    }
+@Override
+public WordUpdate findWordUpdate(InputKind kind) { return kind == InputKind.VALUES ? valueUpdate : sumUpdate; }
 
-    void addWords(long[] state, int index, long highWord, long lowWord) {
-        addWord(state, index, highWord);
-        addWord(state, index, lowWord);
-    }
+void addWords(long[] state, int index, long highWord, long lowWord, int group) { addWord(state, index, highWord, group); addWord(state, index, lowWord, group); }
 
-    void addWord(long[] state, int index, long word) {
+    void addWord(long[] state, int index, long word, int group) {
         double value = Double.longBitsToDouble(word);
         double high = Double.longBitsToDouble(state[index]);
         double low = Double.longBitsToDouble(state[index + 1]);
@@ -63,7 +60,7 @@ final class DoubleSumAccumulator implements Accumulator {
         double lowError = ExactSum.computeRoundingError(low, highError);
         if (lowError != 0) {
             boolean overflow = !Double.isFinite(lowError);
-            residues.objects.getOrCreateObject(index / store.getStride()).add(overflow ? value : lowError);
+            residues.objects.getOrCreateObject(group).add(overflow ? value : lowError);
             if (overflow) {
                 return;
             }
@@ -72,10 +69,11 @@ final class DoubleSumAccumulator implements Accumulator {
         state[index + 1] = Double.doubleToRawLongBits(low + highError);
     }
 
-    @Override
-    public void addPartials(Vector[] partials, int[] groups, int rowCount) {
-        residues.addPartials(new Vector[] {partials[2]}, groups, rowCount);
-    }
+@Override
+public void addPartials(Vector[] partials, GroupedRows batch) { residues.addPartials(new Vector[] {partials[2]}, batch); }
+
+@Override
+public void addGroups(GroupedRows batch) { residues.addGroups(batch); }
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
@@ -130,7 +128,10 @@ final class DoubleSumAccumulator implements Accumulator {
         }
 
         @Override
-        void serializeObject(ExactSum sum, ByteWriter target) {
+void addObject(ExactSum target, ExactSum source) { target.add(source); }
+
+@Override
+void serializeObject(ExactSum sum, ByteWriter target) {
             sum.writeTo(target);
         }
 

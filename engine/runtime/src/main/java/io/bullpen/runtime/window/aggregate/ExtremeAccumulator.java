@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -17,10 +18,10 @@ final class ExtremeAccumulator extends SelectingAccumulator {
     }
 
     @Override
-    WordUpdate createWordUpdate() {
+    WordUpdate createWordUpdate(InputKind kind) {
         String methodName =
                 (minimum ? "keepMinimum" : "keepMaximum") + (argument.type().kind() == TypeKind.DOUBLE ? "Double" : "");
-        return new WordUpdate(getClass(), methodName, value.getOffset(), 1, presence);
+        return new WordUpdate(getClass(), methodName, value.getOffset(), presence, Operand.FIRST_WORD);
     }
 
     void keepMinimum(long[] state, int index, long word) {
@@ -41,20 +42,7 @@ final class ExtremeAccumulator extends SelectingAccumulator {
                 Math.max(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
     }
 
-    @Override
-    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
-        if (!value.isSingleWord() || argument.type().kind() == TypeKind.DOUBLE) {
-            return false;
-        }
-        // The complement reverses the order, so one loop serves both functions.
-        long orderMask = minimum ? -1 : 0;
-        int[] starts = runs.getStarts();
-        for (int run = 0; run < runs.getCount(); run++) {
-            partials[0].getWords()[run] =
-                    findMaximum(inputs[0].getWords(), orderMask, starts[run], starts[run + 1]) ^ orderMask;
-        }
-        return true;
-    }
+
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
@@ -69,12 +57,5 @@ final class ExtremeAccumulator extends SelectingAccumulator {
         return minimum ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
 
-    /** Returns the largest of the words in [start, end) after an XOR with {@code orderMask}. */
-    static long findMaximum(long[] words, long orderMask, int start, int end) {
-        long maximum = Long.MIN_VALUE;
-        for (int row = start; row < end; row++) {
-            maximum = Math.max(maximum, words[row] ^ orderMask);
-        }
-        return maximum;
-    }
+
 }

@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
@@ -36,27 +37,16 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     }
 
     @Override
-    WordUpdate createWordUpdate() {
-        return new WordUpdate(getClass(), "addWord", value.getOffset(), 3, presence);
+    WordUpdate createWordUpdate(InputKind kind) {
+        return new WordUpdate(getClass(), kind == InputKind.GROUPS ? "addStoredWord" : "addWord", value.getOffset(), presence, Operand.FIRST_WORD, Operand.SECOND_WORD, Operand.THIRD_WORD);
     }
 
-    void addWord(long[] state, int index, long word, long time, long sequence) {
-        if (selectPosition(state, index + 1, time ^ orderMask, sequence ^ orderMask)) {
-            state[index] = word;
-        }
-    }
+void addWord(long[] state, int index, long word, long time, long sequence) { addStoredWord(state, index, word, time ^ orderMask, sequence ^ orderMask); }
 
-    @Override
-    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
-        int[] starts = runs.getStarts();
-        for (int run = 0; run < runs.getCount(); run++) {
-            int row = findSelectedRow(inputs[1].getWords(), inputs[2].getWords(), starts[run], starts[run + 1]);
-            for (int column = 0; column < partials.length; column++) {
-                partials[column].getWords()[run] = inputs[column].getWords()[row];
-            }
-        }
-        return value.isSingleWord();
-    }
+void addStoredWord(long[] state, int index, long word, long storedTime, long storedSequence) {
+if (selectPosition(state, index + 1, storedTime, storedSequence)) { state[index] = word; } }
+
+
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
@@ -84,23 +74,7 @@ final class FirstLastAccumulator extends SelectingAccumulator {
         partials[2].fillRows(rowCount, position.sequence());
     }
 
-    /** A run is usually in event order, which one vectorized pass confirms. */
-    private int findSelectedRow(long[] times, long[] sequences, int start, int end) {
-        boolean last = orderMask == 0;
-        int selected = last ? end - 1 : start;
-        int othersStart = last ? start : start + 1;
-        if ((times[selected] ^ orderMask)
-                > ExtremeAccumulator.findMaximum(times, orderMask, othersStart, othersStart + end - start - 1)) {
-            return selected;
-        }
-        long[] position = {times[selected] ^ orderMask, sequences[selected] ^ orderMask};
-        for (int row = start; row < end; row++) {
-            if (selectPosition(position, 0, times[row] ^ orderMask, sequences[row] ^ orderMask)) {
-                selected = row;
-            }
-        }
-        return selected;
-    }
+
 
     /** Stores the position and returns true if it is above the one at {@code index}. */
     private static boolean selectPosition(long[] state, int index, long time, long sequence) {

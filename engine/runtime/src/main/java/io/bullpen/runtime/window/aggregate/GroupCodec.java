@@ -84,7 +84,7 @@ public final class GroupCodec {
                 for (int i = 0; i < restored.size(); i++) {
                     readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i));
                 }
-                input.addBatch(groups, rows.length);
+                input.addRows(GroupedRows.ofAllRows(groups, rows.length));
             }
         };
     }

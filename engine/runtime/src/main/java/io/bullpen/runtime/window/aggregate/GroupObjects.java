@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import java.util.function.Consumer;
 
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -59,7 +60,13 @@ final class GroupObjects<T> {
         }
     }
 
-    Stream<T> streamObjects() {
+    boolean isEmpty() { return objects.isEmpty(); }
+
+void updateObjects(Consumer<T> update) {
+for (int group = 0; group < objects.size(); group++) { if (objects.get(group) != null) { update.accept(getOrCreateObject(group)); } }
+}
+
+Stream<T> streamObjects() {
         return objects.stream().filter(Objects::nonNull);
     }
 

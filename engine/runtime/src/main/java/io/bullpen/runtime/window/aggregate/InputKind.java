@@ -5,5 +5,7 @@ enum InputKind {
     /** The values of {@link Accumulator#getInputs}. */
     VALUES,
     /** The values of {@link Accumulator#getPartialColumns}. */
-    PARTIALS
+    PARTIALS,
+    /** The state of other groups: a row index is a group, and there are no columns. */
+    GROUPS
 }

@@ -1,4 +1,6 @@
 package io.bullpen.runtime.window.aggregate;
+import io.bullpen.data.TypeKind;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
@@ -19,12 +21,14 @@ import java.util.function.IntToLongFunction;
  * <p>The partial is {@code #sum + #carry * 2^128}. Only an argument beyond 64 bits has the second column.
  */
 final class IntegerSumAccumulator implements Accumulator {
-    private static final double MAX_RUN_SUM = 0x1p62;
+    
 
     private final Expression argument;
     private final GroupStore store;
     private final PresenceBit presence;
     private final int offset;
+private final WordUpdate narrowUpdate;
+private final WordUpdate wideUpdate;
 
     /** The middle and top words of each group. Those beyond the end of the array are 0. */
     private long[] upperWords = {};
@@ -34,6 +38,8 @@ final class IntegerSumAccumulator implements Accumulator {
         this.store = store;
         presence = store.reservePresenceBit();
         offset = store.reserveWords(0);
+narrowUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
+wideUpdate = new WordUpdate(getClass(), "addWide", offset, presence, Operand.HIGH_WORD, Operand.FIRST_WORD, Operand.GROUP);
     }
 
     @Override
@@ -51,63 +57,54 @@ final class IntegerSumAccumulator implements Accumulator {
         return List.of(argument);
     }
 
-    @Override
-    public WordUpdate findWordUpdate(InputKind kind) {
-        return new WordUpdate(getClass(), "addWord", offset, 1, presence);
-    }
+@Override
+public void prepareBatch(Vector values) { if (values.isWide() || upperWords.length > 0) { reserveUpperWords(); } }
 
-    void addWord(long[] state, int index, long word) {
+/** After one sum has exceeded a word, others probably will, and the branch of {@link #addWord} is unpredictable. */
+@Override
+public WordUpdate findWordUpdate(InputKind kind) { return upperWords.length > 0 && kind != InputKind.GROUPS ? wideUpdate : narrowUpdate; }
+
+    void addWord(long[] state, int index, long word, int group) {
         long previous = state[index];
         state[index] = previous + word;
         if (overflowsLong(previous, word)) {
             reserveUpperWords();
-            addToMiddle(index / store.getStride(), Long.signum(word));
+            addToMiddle(group, Long.signum(word));
         }
     }
 
-    @Override
-    public void addValues(Vector[] inputs, int[] groups, int rowCount) {
-        Vector values = inputs[0];
-        if (!values.isWide()) {
-            return;
-        }
-        reserveUpperWords();
-        for (int row = 0; row < rowCount; row++) {
-            if (values.getMark(row) == Vector.PRESENT) {
-                addWide(groups[row], values.getHighWord(row), values.getWords()[row]);
-            }
-        }
-    }
 
-    @Override
-    public void addPartials(Vector[] partials, int[] groups, int rowCount) {
-        addValues(partials, groups, rowCount);
-        if (partials.length > 1) {
-            long[] carries = partials[1].getWords();
-            for (int row = 0; row < rowCount; row++) {
-                if (carries[row] != 0) {
-                    reserveUpperWords();
-                    upperWords[2 * groups[row] + 1] += carries[row];
-                }
-            }
-        }
-    }
 
-    @Override
-    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
-        long[] words = inputs[0].getWords();
-        if (MagnitudeBounds.computeIntegerBound(words, runs.getRowCount()) * runs.getRowCount() > MAX_RUN_SUM) {
-            return false;
-        }
-        int[] starts = runs.getStarts();
-        for (int run = 0; run < runs.getCount(); run++) {
-            partials[0].getWords()[run] = sumWords(words, starts[run], starts[run + 1]);
-        }
-        if (partials.length > 1) {
-            partials[1].fillRows(runs.getCount(), 0);
-        }
-        return true;
-    }
+void addWide(long[] state, int index, long high, long low, int group) {
+long previous = state[index];
+long sum = previous + low;
+state[index] = sum;
+// The value's low word is unsigned, so this is 1 exactly if sum < previous.
+long carry = ((~previous & low) | ((~previous | low) & sum)) >>> 63;
+long previousMiddle = upperWords[2 * group];
+long middle = previousMiddle + high + carry;
+upperWords[2 * group] = middle;
+if (((previousMiddle ^ middle) & (high ^ middle)) < 0) { upperWords[2 * group + 1] += high < 0 ? -1 : 1; }
+}
+
+@Override
+public void addPartials(Vector[] partials, GroupedRows batch) {
+if (partials.length > 1) {
+long[] carries = partials[1].getWords();
+for (int i = 0; i < batch.size(); i++) {
+if (carries[batch.rows()[i]] != 0) { reserveUpperWords(); upperWords[2 * batch.groups()[i] + 1] += carries[batch.rows()[i]]; }
+}}}
+
+@Override
+public void addGroups(GroupedRows batch) {
+if (upperWords.length > 0) {
+reserveUpperWords();
+for (int i = 0; i < batch.size(); i++) {
+addToMiddle(batch.groups()[i], upperWords[2 * batch.rows()[i]]);
+upperWords[2 * batch.groups()[i] + 1] += upperWords[2 * batch.rows()[i] + 1];
+}}}
+
+
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
@@ -125,7 +122,15 @@ final class IntegerSumAccumulator implements Accumulator {
         }
     }
 
-    /** Writes each group's sum divided by its divisor, rounded half up to the type of {@code target}. */
+    /** Writes each group's sum. One that fits a word needs no range check in a BIGINT or a wide decimal. */
+void writeSums(int[] groups, int rowCount, Vector target) {
+SqlType type = target.getType();
+if (upperWords.length == 0 && type.scale() == argument.type().scale() && (type.kind() == TypeKind.BIGINT || StoredValue.canBeWide(type))) {
+store.gatherOptionalWords(presence, offset, groups, rowCount, target);
+} else { writeQuotients(groups, rowCount, _ -> 1, target); }
+}
+
+/** Writes each group's sum divided by its divisor, rounded half up to the type of {@code target}. */
     void writeQuotients(int[] groups, int rowCount, IntToLongFunction divisors, Vector target) {
         int scale = argument.type().scale();
         for (int row = 0; row < rowCount; row++) {
@@ -155,14 +160,7 @@ final class IntegerSumAccumulator implements Accumulator {
         return (long) upperWords.length * Long.BYTES;
     }
 
-    /** Adds a carry of 0 too, because a branch on it would be unpredictable. */
-    private void addWide(int group, long high, long low) {
-        long previous = store.getWord(group, offset);
-        store.setWord(group, offset, previous + low);
-        addToMiddle(group, high);
-        // The value's low word is unsigned, so the sum decreases only if it wraps.
-        addToMiddle(group, previous + low < previous ? 1 : 0);
-    }
+
 
     private void addToMiddle(int group, long addend) {
         int index = 2 * group;
@@ -199,11 +197,5 @@ final class IntegerSumAccumulator implements Accumulator {
         return ((left ^ sum) & (right ^ sum)) < 0;
     }
 
-    private static long sumWords(long[] words, int start, int end) {
-        long sum = 0;
-        for (int row = start; row < end; row++) {
-            sum += words[row];
-        }
-        return sum;
-    }
+
 }

@@ -23,7 +23,9 @@ abstract class ObjectAccumulator<T> implements Accumulator {
         this.objects = objects;
     }
 
-    abstract void serializeObject(T object, ByteWriter target);
+    abstract void addObject(T target, T source);
+
+abstract void serializeObject(T object, ByteWriter target);
 
     abstract void addSerialized(T object, ByteReader source);
 
@@ -37,23 +39,26 @@ abstract class ObjectAccumulator<T> implements Accumulator {
         return List.of(argument);
     }
 
-    @Override
-    public final void addPartials(Vector[] partials, int[] groups, int rowCount) {
-        applyPartials(partials[0], groups, rowCount, this::addSerialized);
-    }
+@Override
+public final void addPartials(Vector[] partials, GroupedRows batch) {
+Vector states = partials[0];
+StringDictionary dictionary = states.getDictionary();
+for (int i = 0; i < batch.size(); i++) {
+int row = batch.rows()[i];
+if (states.getMark(row) == Vector.PRESENT) {
+int code = (int) states.getWords()[row];
+ByteSlice bytes = new ByteSlice(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
+addSerialized(objects.getOrCreateObject(batch.groups()[i]), new ByteReader(bytes));
+}}}
 
-    /** Passes each row's object and serialized partial to {@code operation}. */
-    final void applyPartials(Vector partials, int[] groups, int rowCount, BiConsumer<T, ByteReader> operation) {
-        StringDictionary dictionary = partials.getDictionary();
-        for (int row = 0; row < rowCount; row++) {
-            if (partials.getMark(row) == Vector.PRESENT) {
-                int code = (int) partials.getWords()[row];
-                ByteSlice bytes =
-                        new ByteSlice(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
-                operation.accept(objects.getOrCreateObject(groups[row]), new ByteReader(bytes));
-            }
-        }
-    }
+@Override
+public final void addGroups(GroupedRows batch) {
+for (int i = 0; !objects.isEmpty() && i < batch.size(); i++) {
+T source = objects.findObject(batch.rows()[i]);
+if (source != null) { addObject(objects.getOrCreateObject(batch.groups()[i]), source); }
+}}
+
+
 
     @Override
     public final void writePartials(int[] groups, int rowCount, Vector[] partials) {
@@ -71,7 +76,7 @@ abstract class ObjectAccumulator<T> implements Accumulator {
     }
 
     @Override
-    public final void removeObjects(int[] groups, int groupCount) {
+    public void removeObjects(int[] groups, int groupCount) {
         objects.removeObjects(groups, groupCount);
     }
 

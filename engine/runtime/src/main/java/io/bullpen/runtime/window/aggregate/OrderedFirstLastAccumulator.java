@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -15,22 +16,18 @@ final class OrderedFirstLastAccumulator extends SelectingAccumulator {
     }
 
     @Override
-    WordUpdate createWordUpdate() {
-        return new WordUpdate(getClass(), "storeWord", value.getOffset(), 1, presence, first);
-    }
+    WordUpdate createWordUpdate(InputKind kind) {
+        return first ? new WordUpdate(getClass(), "storeFirstWord", value.getOffset(), presence, Operand.FIRST_WORD, Operand.ABSENCE_MASK)
+: new WordUpdate(getClass(), "storeWord", value.getOffset(), presence, Operand.FIRST_WORD); }
+
+/** The word of a group without a value is 0. A branch would be mispredicted at each new group. */
+void storeFirstWord(long[] state, int index, long word, long absenceMask) { state[index] |= word & absenceMask; }
 
     void storeWord(long[] state, int index, long word) {
         state[index] = word;
     }
 
-    @Override
-    public boolean tryReduceRuns(Vector[] inputs, Runs runs, Vector[] partials) {
-        int[] starts = runs.getStarts();
-        for (int run = 0; run < runs.getCount(); run++) {
-            partials[0].getWords()[run] = inputs[0].getWords()[first ? starts[run] : starts[run + 1] - 1];
-        }
-        return value.isSingleWord();
-    }
+
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {

@@ -27,8 +27,7 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
     /** Empties {@code vector}. Aggregated strings rarely repeat, so each batch gets a dictionary of its own. */
     static void resetVector(Vector vector, int rowCount) {
         vector.reset(rowCount);
-        if (vector.getType().kind() == TypeKind.VARCHAR
-                && vector.getDictionary().size() > 0) {
+        if (vector.getType().kind() == TypeKind.VARCHAR) {
             vector.setDictionary(new StringDictionary());
         }
     }
@@ -43,6 +42,7 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
         return switch (kind) {
             case VALUES -> accumulator.getInputs();
             case PARTIALS -> List.copyOf(getPartialColumns(callNames.getFirst()));
+case GROUPS -> List.of();
         };
     }
 
@@ -54,19 +54,12 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
     }
 
     Vector[] computePartials(int[] groups, int rowCount) {
-        resetPartials(rowCount);
+        for (Vector partial : partials) { resetVector(partial, rowCount); }
         accumulator.writePartials(groups, rowCount, partials);
         return partials;
     }
 
-    boolean tryReduceRuns(Vector[] inputs, Runs runs) {
-        resetPartials(runs.getCount());
-        return accumulator.tryReduceRuns(inputs, runs, partials);
-    }
 
-    private void resetPartials(int rowCount) {
-        for (Vector partial : partials) {
-            resetVector(partial, rowCount);
-        }
-    }
+
+
 }

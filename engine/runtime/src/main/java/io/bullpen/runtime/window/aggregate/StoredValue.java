@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
@@ -9,26 +10,31 @@ import io.bullpen.data.Vector;
 import java.util.Arrays;
 
 /**
- * One value of any type per group. A string is appended to a buffer, so no input dictionary is retained, and its word
+ * One value of any type per group, in one of its words. A decimal has a high word only once some value has needed one.
+ *
+ * <p>A string is appended to a buffer, so no input dictionary is retained, and its word
  * holds its start and length there. The strings that groups still refer to move to a new buffer from time to time.
  */
 final class StoredValue {
     private static final long MIN_COMPACTION_BYTES = 1 << 14;
 
     private final TypeKind kind;
-    private final boolean wide;
+    
     private final GroupStore store;
     private final int offset;
-    private ByteWriter strings = new ByteWriter(0);
+    
+/** Each group's high word XOR the sign extension of its word. Those beyond the end of the array are 0. */
+private long[] highBits = {};
+
+private ByteWriter strings = new ByteWriter(0);
     private long compactionBytes = MIN_COMPACTION_BYTES;
 
-    /** Reserves the next word of each group for the value, and another for its high word if it can have one. */
-    StoredValue(SqlType type, GroupStore store, long initialWord) {
-        this.store = store;
-        kind = type.kind();
-        wide = canBeWide(type);
-        offset = wide ? store.reserveWords(0, 0) : store.reserveWords(isSingleWord() ? initialWord : 0);
-    }
+/** Reserves the next word of each group for the value. */
+StoredValue(SqlType type, GroupStore store, long initialWord) {
+this.store = store;
+kind = type.kind();
+offset = store.reserveWords(kind == TypeKind.VARCHAR ? 0 : initialWord);
+}
 
     static boolean canBeWide(SqlType type) {
         return type.kind() == TypeKind.DECIMAL && type.precision() > Decimals.MAX_WORD_DIGITS;
@@ -36,8 +42,10 @@ final class StoredValue {
 
     /** Returns true if the word at {@link #getOffset} is the whole value, so that a caller may access it directly. */
     boolean isSingleWord() {
-        return !wide && kind != TypeKind.VARCHAR;
-    }
+        return highBits.length == 0 && kind != TypeKind.VARCHAR; }
+
+/** Makes {@link #isSingleWord} false from now on. */
+void reserveHighWords() { highBits = LongArrays.grow(highBits, store.getPeakGroupCount()); }
 
     int getOffset() {
         return offset;
@@ -55,9 +63,8 @@ final class StoredValue {
             return;
         }
         store.setWord(group, offset, word);
-        if (wide) {
-            store.setWord(group, offset + 1, source.getHighWord(row));
-        }
+        reserveHighWords();
+highBits[group] = source.getHighWord(row) ^ (word >> 63);
     }
 
     /** Writes the value of {@code groups[i]} to row i of {@code target}, or NULL if it lacks {@code presence}. */
@@ -71,8 +78,7 @@ final class StoredValue {
             if (target.getMark(row) != Vector.PRESENT) {
                 continue;
             }
-            if (wide) {
-                target.setWide(row, store.getWord(groups[row], offset + 1), words[row]);
+            if (kind == TypeKind.DECIMAL) { target.setWide(row, getHighWord(groups[row]), words[row]);
             } else {
                 words[row] =
                         target.getDictionary().intern(strings.getArray(), getStart(words[row]), getLength(words[row]));
@@ -84,8 +90,8 @@ final class StoredValue {
     int compareRow(Vector source, int row, int group) {
         long word = source.getWords()[row];
         long stored = store.getWord(group, offset);
-        if (wide) {
-            int byHighWord = Long.compare(source.getHighWord(row), store.getWord(group, offset + 1));
+        if (kind == TypeKind.DECIMAL) {
+            int byHighWord = Long.compare(source.getHighWord(row), getHighWord(group));
             return byHighWord != 0 ? byHighWord : Long.compareUnsigned(word, stored);
         }
         StringDictionary dictionary = source.getDictionary();
@@ -100,10 +106,12 @@ final class StoredValue {
     }
 
     long getRetainedBytes() {
-        return strings.getArray().length;
+        return strings.getArray().length + (long) highBits.length * Long.BYTES;
     }
 
-    private void storeString(int group, byte[] source, int start, int length) {
+    private long getHighWord(int group) { return (store.getWord(group, offset) >> 63) ^ (group < highBits.length ? highBits[group] : 0); }
+
+private void storeString(int group, byte[] source, int start, int length) {
         store.setWord(group, offset, length == 0 ? 0 : ((long) strings.getLength() << Integer.SIZE) | length);
         strings.writeBytes(source, start, length);
     }

@@ -4,16 +4,16 @@ import java.util.List;
 
 /** Applies several {@link WordUpdate}s in one pass over a batch. */
 interface UpdateLoop {
-    /** {@code accumulators} has an element per call, and {@code words} and {@code marks} have one per input column. */
-    void addRows(Accumulator[] accumulators, long[][] words, byte[][] marks, long[] state, int[] groups, int rowCount);
-
-    /** An update and the indexes of its input columns. */
-    record UpdateCall(WordUpdate update, List<Integer> columnIndexes) {}
+    /** {@code accumulators} has an element per call. The last three parameters are those of {@link GroupedRows}. */
+    void addRows(Accumulator[] accumulators, LoopColumn[] columns, long[] state, int[] rows, int[] groups, int size);
 
     /**
-     * Everything that the code of a loop depends on.
+     * An update and the indexes of its input columns.
      *
-     * @param marked false if the loop may ignore the marks
+     * @param marked false if the loop may ignore the marks of the first column
      */
-    record Shape(List<UpdateCall> calls, int stride, boolean marked) {}
+    record UpdateCall(WordUpdate update, List<Integer> columnIndexes, boolean marked) {}
+
+    /** Everything that the code of a loop depends on. */
+    record Shape(InputKind kind, List<UpdateCall> calls, int stride) {}
 }

@@ -1,11 +1,13 @@
 package io.bullpen.runtime.window.aggregate;
 
+import static java.lang.constant.ConstantDescs.CD_byte;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import io.bullpen.runtime.GeneratedClasses;
 import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
@@ -24,13 +26,19 @@ import java.util.stream.IntStream;
  * for its own store of the previous row; in one pass those delays overlap. For SUM, MAX and COUNT(*) the loop is:
  *
  * {@snippet :
- * for (int row = 0; row < rowCount; row++) {
- *     int start = groups[row] * 4;
- *     long quantity = quantities[row];
- *     sum.addWord(state, start + 1, quantity);
- *     maximum.keepMaximum(state, start + 2, quantity);
+ * for (int i = 0; i < size; i++) {
+ *     int row = rows[i];
+ *     int group = groups[i];
+ *     int start = group * 4;
+ *     long presence = state[start];
+ *     sum.addWord(state, start + 1, quantities[row], group);
+ *     presence |= 0b01;
+ *     if (priceMarks[row] == 0) {
+ *         maximum.keepMaximum(state, start + 2, prices[row]);
+ *         presence |= 0b10;
+ *     }
  *     count.addRow(state, start + 3);
- *     state[start] |= 0b11;
+ *     state[start] = presence;
  * }
  * }
  */
@@ -39,25 +47,33 @@ final class UpdateLoopGenerator {
             MethodHandles.lookup(), UpdateLoop.class, (code, shape) -> new UpdateLoopGenerator(code, shape).emitLoop());
 
     private static final int ACCUMULATORS_SLOT = 1;
-    private static final int WORDS_SLOT = 2;
-    private static final int MARKS_SLOT = 3;
-    private static final int STATE_SLOT = 4;
+    private static final int COLUMNS_SLOT = 2;
+    private static final int STATE_SLOT = 3;
+    private static final int ROWS_SLOT = 4;
     private static final int GROUPS_SLOT = 5;
-    private static final int ROW_COUNT_SLOT = 6;
+    private static final int SIZE_SLOT = 6;
 
     private final CodeBuilder code;
     private final UpdateLoop.Shape shape;
     private final Map<Integer, ColumnSlots> slotsByColumn = new TreeMap<>();
-    private final int rowSlot;
+    private final Map<Integer, Integer> presenceSlotsByOffset = new TreeMap<>();
+    private final int indexSlot;
+
+    /** Holds the row, or the start of the source group. */
+    private final int sourceSlot;
+
+    private final int groupSlot;
     private final int startSlot;
 
-    /** The local variables of an input column: its two arrays, and the word of the current row. */
-    private record ColumnSlots(int words, int marks, int rowWord) {}
+    /** The local variables that hold the arrays of a {@link LoopColumn}. */
+    private record ColumnSlots(int words, int highBits, int marks) {}
 
     private UpdateLoopGenerator(CodeBuilder code, UpdateLoop.Shape shape) {
         this.code = code;
         this.shape = shape;
-        rowSlot = code.allocateLocal(TypeKind.INT);
+        indexSlot = code.allocateLocal(TypeKind.INT);
+        sourceSlot = code.allocateLocal(TypeKind.INT);
+        groupSlot = code.allocateLocal(TypeKind.INT);
         startSlot = code.allocateLocal(TypeKind.INT);
     }
 
@@ -68,12 +84,12 @@ final class UpdateLoopGenerator {
     private void emitLoop() {
         int[] accumulatorSlots =
                 IntStream.range(0, shape.calls().size()).map(this::emitLocals).toArray();
-        code.iconst_0().istore(rowSlot);
+        code.iconst_0().istore(indexSlot);
         Label nextRow = code.newBoundLabel();
         Label end = code.newLabel();
-        code.iload(rowSlot).iload(ROW_COUNT_SLOT).if_icmpge(end);
+        code.iload(indexSlot).iload(SIZE_SLOT).if_icmpge(end);
         emitRow(accumulatorSlots);
-        code.iinc(rowSlot, 1).goto_(nextRow);
+        code.iinc(indexSlot, 1).goto_(nextRow);
         code.labelBinding(end).return_();
     }
 
@@ -84,87 +100,114 @@ final class UpdateLoopGenerator {
             slotsByColumn.computeIfAbsent(
                     columnIndex,
                     _ -> new ColumnSlots(
-                            storeLocal(loadElement(WORDS_SLOT, columnIndex)),
-                            storeLocal(loadElement(MARKS_SLOT, columnIndex)),
-                            code.allocateLocal(TypeKind.LONG)));
+                            storeColumnArray(columnIndex, "words", CD_long),
+                            storeColumnArray(columnIndex, "highBits", CD_long),
+                            storeColumnArray(columnIndex, "marks", CD_byte)));
         }
-        return storeLocal(loadElement(ACCUMULATORS_SLOT, callIndex).checkcast(describeOwner(call.update())));
+        PresenceBit presence = call.update().presence();
+        if (presence != null) {
+            presenceSlotsByOffset.computeIfAbsent(presence.offset(), _ -> code.allocateLocal(TypeKind.LONG));
+        }
+        code.aload(ACCUMULATORS_SLOT).loadConstant(callIndex).aaload().checkcast(describeClass(call.update().owner()));
+        return storeReference();
     }
 
     private void emitRow(int[] accumulatorSlots) {
-        code.aload(GROUPS_SLOT).iload(rowSlot).iaload();
-        code.loadConstant(shape.stride()).imul().istore(startSlot);
-        slotsByColumn
-                .values()
-                .forEach(slots ->
-                        code.aload(slots.words()).iload(rowSlot).laload().lstore(slots.rowWord()));
-        Map<Integer, Long> presenceMasksByOffset = new TreeMap<>();
+        code.aload(ROWS_SLOT).iload(indexSlot).iaload();
+        code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1).imul().istore(sourceSlot);
+        code.aload(GROUPS_SLOT).iload(indexSlot).iaload().istore(groupSlot);
+        code.iload(groupSlot).loadConstant(shape.stride()).imul().istore(startSlot);
+        presenceSlotsByOffset.forEach((offset, slot) -> loadStateAndIndex(startSlot, offset).laload().lstore(slot));
         for (int i = 0; i < accumulatorSlots.length; i++) {
-            UpdateCall call = shape.calls().get(i);
-            PresenceBit presence = call.update().presence();
             Label afterCall = code.newLabel();
-            emitGuards(call, afterCall);
-            emitCall(call, accumulatorSlots[i]);
-            if (presence != null && shape.marked()) {
-                emitSetBits(presence.offset(), presence.mask());
-            } else if (presence != null) {
-                presenceMasksByOffset.merge(presence.offset(), presence.mask(), (left, right) -> left | right);
-            }
+            emitGuard(shape.calls().get(i), afterCall);
+            emitCall(shape.calls().get(i), accumulatorSlots[i]);
             code.labelBinding(afterCall);
         }
-        presenceMasksByOffset.forEach(this::emitSetBits);
+        presenceSlotsByOffset.forEach((offset, slot) -> loadStateAndIndex(startSlot, offset).lload(slot).lastore());
     }
 
-    private void emitGuards(UpdateCall call, Label afterCall) {
-        if (shape.marked() && !call.columnIndexes().isEmpty()) {
-            code.aload(getInputSlots(call, 0).marks()).iload(rowSlot).baload().ifne(afterCall);
-        }
+    /** Jumps to {@code afterCall} if the source has no value for {@code call}. */
+    private void emitGuard(UpdateCall call, Label afterCall) {
         PresenceBit presence = call.update().presence();
-        if (presence != null && call.update().onlyIfAbsent()) {
-            loadStateAndIndex(presence.offset())
-                    .laload()
-                    .loadConstant(presence.mask())
-                    .land();
-            code.lconst_0().lcmp().ifne(afterCall);
+        if (call.marked()) {
+            code.aload(getInputSlots(call, 0).marks()).iload(sourceSlot).baload().ifne(afterCall);
+        } else if (shape.kind() == InputKind.GROUPS && presence != null) {
+            loadStateAndIndex(sourceSlot, presence.offset()).laload();
+            code.loadConstant(presence.mask()).land().lconst_0().lcmp().ifeq(afterCall);
         }
     }
 
     private void emitCall(UpdateCall call, int accumulatorSlot) {
         WordUpdate update = call.update();
         code.aload(accumulatorSlot);
-        loadStateAndIndex(update.offset());
+        loadStateAndIndex(startSlot, update.offset());
         List<ClassDesc> parameters = new ArrayList<>(List.of(CD_long.arrayType(), CD_int));
-        for (int input = 0; input < update.wordCount(); input++) {
-            code.lload(getInputSlots(call, input).rowWord());
-            parameters.add(CD_long);
+        for (Operand operand : update.operands()) {
+            loadOperand(call, operand);
+            parameters.add(operand == Operand.GROUP ? CD_int : CD_long);
         }
-        code.invokevirtual(describeOwner(update), update.methodName(), MethodTypeDesc.of(CD_void, parameters));
+        code.invokevirtual(describeClass(update.owner()), update.methodName(), MethodTypeDesc.of(CD_void, parameters));
+        PresenceBit presence = update.presence();
+        if (presence != null) {
+            int slot = getPresenceSlot(presence);
+            code.lload(slot).loadConstant(presence.mask()).lor().lstore(slot);
+        }
     }
 
-    private void emitSetBits(int offset, long mask) {
-        loadStateAndIndex(offset).dup2().laload().loadConstant(mask).lor().lastore();
+    private void loadOperand(UpdateCall call, Operand operand) {
+        switch (operand) {
+            case FIRST_WORD -> loadSourceWord(call, 0);
+            case SECOND_WORD -> loadSourceWord(call, 1);
+            case THIRD_WORD -> loadSourceWord(call, 2);
+            case HIGH_WORD -> {
+                loadSourceWord(call, 0);
+                code.loadConstant(Long.SIZE - 1).lshr();
+                code.aload(getInputSlots(call, 0).highBits()).iload(sourceSlot).laload().lxor();
+            }
+            case ABSENCE_MASK -> {
+                PresenceBit presence = Objects.requireNonNull(call.update().presence());
+                code.lload(getPresenceSlot(presence)).loadConstant(Long.numberOfTrailingZeros(presence.mask()));
+                code.lushr().lconst_1().land().lconst_1().lsub();
+            }
+            case GROUP -> code.iload(groupSlot);
+        }
+    }
+
+    private void loadSourceWord(UpdateCall call, int input) {
+        if (shape.kind() == InputKind.GROUPS) {
+            loadStateAndIndex(sourceSlot, call.update().offset() + input).laload();
+        } else {
+            code.aload(getInputSlots(call, input).words()).iload(sourceSlot).laload();
+        }
     }
 
     private ColumnSlots getInputSlots(UpdateCall call, int input) {
         return Objects.requireNonNull(slotsByColumn.get(call.columnIndexes().get(input)));
     }
 
-    private CodeBuilder loadStateAndIndex(int offset) {
-        return code.aload(STATE_SLOT).iload(startSlot).loadConstant(offset).iadd();
+    private int getPresenceSlot(PresenceBit presence) {
+        return Objects.requireNonNull(presenceSlotsByOffset.get(presence.offset()));
     }
 
-    private CodeBuilder loadElement(int arraySlot, int index) {
-        return code.aload(arraySlot).loadConstant(index).aaload();
+    private CodeBuilder loadStateAndIndex(int groupStartSlot, int offset) {
+        return code.aload(STATE_SLOT).iload(groupStartSlot).loadConstant(offset).iadd();
+    }
+
+    private int storeColumnArray(int columnIndex, String fieldName, ClassDesc elementType) {
+        code.aload(COLUMNS_SLOT).loadConstant(columnIndex).aaload();
+        code.getfield(describeClass(LoopColumn.class), fieldName, elementType.arrayType());
+        return storeReference();
     }
 
     /** Moves the reference on top of the operand stack to a new local variable, and returns its slot. */
-    private static int storeLocal(CodeBuilder code) {
+    private int storeReference() {
         int slot = code.allocateLocal(TypeKind.REFERENCE);
         code.astore(slot);
         return slot;
     }
 
-    private static ClassDesc describeOwner(WordUpdate update) {
-        return ClassDesc.of(update.owner().getName());
+    private static ClassDesc describeClass(Class<?> type) {
+        return ClassDesc.of(type.getName());
     }
 }

@@ -1,29 +1,41 @@
 package io.bullpen.runtime.window.aggregate;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An accumulator's method {@code void (long[] state, int index, long...)} that adds one present row. In place of the
- * words of a wide vector it receives 0, so the accumulator adds those values afterwards.
+ * An accumulator's method {@code void (long[] state, int index, operands...)} that adds one present row.
  *
  * @param offset {@code index} minus the start of the group
- * @param wordCount the number of trailing parameters, which take the row's words of the leading input vectors
  * @param presence the bit that the loop sets after the call, if any
- * @param onlyIfAbsent true if the loop omits the call once that bit is set
  */
 record WordUpdate(
         Class<? extends Accumulator> owner,
         String methodName,
         int offset,
-        int wordCount,
         @Nullable PresenceBit presence,
-        boolean onlyIfAbsent) {
+        List<Operand> operands) {
+
+    /** What a loop can pass to the method. */
+    enum Operand {
+        /** The row's word of the first column, or the word at {@code offset} of a source group. */
+        FIRST_WORD,
+        SECOND_WORD,
+        THIRD_WORD,
+        /** Bits 64 to 127 of the first column. */
+        HIGH_WORD,
+        /** All ones if the group lacks {@code presence}, and otherwise 0. */
+        ABSENCE_MASK,
+        /** The group, as an int. All other operands are longs. */
+        GROUP
+    }
+
     WordUpdate(
             Class<? extends Accumulator> owner,
             String methodName,
             int offset,
-            int wordCount,
-            @Nullable PresenceBit presence) {
-        this(owner, methodName, offset, wordCount, presence, false);
+            @Nullable PresenceBit presence,
+            Operand... operands) {
+        this(owner, methodName, offset, presence, List.of(operands));
     }
 }

@@ -24,15 +24,12 @@ import java.util.function.IntPredicate;
  * </pre>
  *
  * Suffixes of value sets would need quadratic memory, so sets are added to and subtracted from the window directly.
- * The panes themselves never change, and all state here is derived from them, so snapshots omit it. Every merge adds later
- * panes to earlier ones, as an ordered aggregation requires.
+ * The panes themselves never change, and all state here is derived from them, so snapshots omit it. 
  */
-final class SlidingAssembler implements WindowAssembler {
-    private final PaneTable table;
+final class TwoStackAssembler extends HopAssembler {
+    
     private final AggregateTable aggregates;
-    private final long panesPerWindow;
-    private final long panesPerSlide;
-    private final long originIndex;
+    
 
     /** The oldest suffix is first. */
     private final Deque<Suffix> suffixes = new ArrayDeque<>();
@@ -48,36 +45,16 @@ final class SlidingAssembler implements WindowAssembler {
     private long backStartIndex = Long.MIN_VALUE;
     private long backEndIndex = Long.MIN_VALUE;
 
-    SlidingAssembler(Window window, PaneTable table) {
-        this.table = table;
-        aggregates = table.getAggregates();
-        panesPerWindow = window.sizeNanos() / table.getGrid().paneNanos();
-        panesPerSlide = window.slideNanos() / table.getGrid().paneNanos();
-        originIndex = table.getGrid().getPaneIndex(window.offsetNanos());
-    }
+TwoStackAssembler(Window window, PaneTable table) { super(window, table); aggregates = table.getAggregates(); }
 
-    @Override
-    public void emitWindows(long emittedIndex, long limitIndex, WindowConsumer consumer) {
-        long endIndex = emittedIndex;
-        while (!table.isEmpty()) {
-            long earliestEnd = Math.max(endIndex, table.getOldestPane().getIndex()) + 1;
-            endIndex = earliestEnd + Math.floorMod(originIndex + panesPerWindow - earliestEnd, panesPerSlide);
-            if (endIndex > limitIndex) {
-                return;
-            }
-            long startIndex = endIndex - panesPerWindow;
-            // A slide larger than the size leaves panes between the windows.
-            evictPanesBefore(startIndex);
-            table.listPanes(backEndIndex, endIndex).forEach(this::admitPane);
-            backEndIndex = endIndex;
-            for (int first = 0; first < activeKeys.size(); first += GroupBatch.CAPACITY) {
-                int last = Math.min(first + GroupBatch.CAPACITY, activeKeys.size());
-                consumer.acceptGroups(
-                        combineStacks(Arrays.copyOfRange(activeKeys.elements(), first, last)), startIndex, endIndex);
-            }
-            evictPanesBefore(Math.min(startIndex + panesPerSlide, endIndex));
-        }
-    }
+@Override
+void emitWindow(long startIndex, long endIndex, WindowConsumer consumer) {
+table.listPanes(backEndIndex, endIndex).forEach(this::admitPane);
+backEndIndex = endIndex;
+for (int first = 0; first < activeKeys.size(); first += GroupBatch.CAPACITY) {
+int last = Math.min(first + GroupBatch.CAPACITY, activeKeys.size());
+consumer.acceptGroups(combineStacks(Arrays.copyOfRange(activeKeys.elements(), first, last)), startIndex, endIndex);
+}}
 
     @Override
     public void discardDerivedState() {
@@ -99,7 +76,7 @@ final class SlidingAssembler implements WindowAssembler {
                 activateKey(batch.getKeyIds()[i]);
             }
             aggregates.mergeGroups(Scope.SCALARS, batch.getGroups(), gatherGroups(backGroups, batch), batch.size());
-            aggregates.mergeGroups(Scope.SETS, batch.getGroups(), gatherGroups(windowGroups, batch), batch.size());
+            aggregates.addMultiplicities(batch.getGroups(), gatherGroups(windowGroups, batch), batch.size(), 1);
         }
     }
 
@@ -122,7 +99,8 @@ final class SlidingAssembler implements WindowAssembler {
         return batch;
     }
 
-    private void evictPanesBefore(long startIndex) {
+    @Override
+void evictPanesBefore(long startIndex) {
         List<Pane> evicted = table.listPanes(Long.MIN_VALUE, startIndex);
         if (evicted.isEmpty()) {
             return;
@@ -130,8 +108,7 @@ final class SlidingAssembler implements WindowAssembler {
         for (Pane pane : evicted) {
             if (pane.getIndex() < backEndIndex) {
                 pane.listBatches()
-                        .forEach(batch -> aggregates.subtractSets(
-                                batch.getGroups(), gatherGroups(windowGroups, batch), batch.size()));
+                        .forEach(batch -> aggregates.addMultiplicities(batch.getGroups(), gatherGroups(windowGroups, batch), batch.size(), -1));
             }
             table.removePane(pane);
         }

@@ -1,0 +1,30 @@
+package io.bullpen.runtime.window;
+
+import io.bullpen.plan.expression.Window;
+
+/**
+ * Assembles each HOP window by merging all of its panes. Where few windows overlap, that takes no more merges than the
+ * {@link TwoStackAssembler}, and no memory between windows.
+ */
+final class MergingAssembler extends HopAssembler {
+    private Pane.Layout layout = Pane.Layout.EMPTY;
+
+    MergingAssembler(Window window, PaneTable table) {
+        super(window, table);
+    }
+
+    @Override
+    void emitWindow(long startIndex, long endIndex, WindowConsumer consumer) {
+        Pane total = table.createDetachedPane(startIndex, layout);
+        for (Pane pane : table.listPanes(startIndex, endIndex)) {
+            pane.listBatches().forEach(batch -> table.mergeGroups(batch, total));
+        }
+        total.listBatches().forEach(batch -> consumer.acceptGroups(batch, startIndex, endIndex));
+        layout = total.releaseGroups();
+    }
+
+    @Override
+    void evictPanesBefore(long startIndex) {
+        table.listPanes(Long.MIN_VALUE, startIndex).forEach(table::removePane);
+    }
+}
