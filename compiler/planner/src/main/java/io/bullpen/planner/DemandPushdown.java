@@ -131,6 +131,7 @@ final class DemandPushdown {
             case PhysicalOperator.LookupJoin join ->
                 output.retainColumns(column -> !RowPipeline.listColumns(join).contains(column));
             case PhysicalOperator.Over over -> output.retainColumns(over.keys()::contains);
+            case PhysicalOperator.RankFilter filter -> output.retainColumns(filter.keys()::contains);
             case PhysicalOperator.RowNumber rowNumber -> output.retainColumns(rowNumber.keys()::contains);
             case PhysicalOperator.PaneAggregate pane ->
                 output.retainColumns(new GroupKeys(pane.keys()).listExpressions()::contains);

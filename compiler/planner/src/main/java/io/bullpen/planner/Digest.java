@@ -94,6 +94,8 @@ final class Digest {
             case Routing.ToSingle routing -> writeParts(target, "single", routing.keyGroup());
             case PhysicalOperator.Filter filter -> writeParts(target, "filter", filter.predicate());
             case PhysicalOperator.ErrorFilter filter -> writeParts(target, "errors", filter.expressions());
+            case PhysicalOperator.RankFilter filter ->
+                writeParts(target, "top", filter.keys(), filter.sortKey(), filter.limit());
             case PhysicalOperator.LookupJoin join -> writeParts(target, "join", join.keys(), join.columnNames());
             case PhysicalOperator.MergeOrder order -> writeParts(target, order.keys(), order.tieBreakers());
             case PhysicalOperator.Exchange exchange ->

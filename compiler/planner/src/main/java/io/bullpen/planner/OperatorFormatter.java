@@ -53,6 +53,9 @@ final class OperatorFormatter {
             case PhysicalOperator.Scan scan -> "Scan stream=" + scan.table().name();
             case PhysicalOperator.Filter filter -> "Filter " + formatExpression(filter.predicate());
             case PhysicalOperator.ErrorFilter filter -> "ErrorFilter " + formatExpressions(filter.expressions());
+            case PhysicalOperator.RankFilter filter ->
+                "RankFilter limit=%d keys=%s order=%s"
+                        .formatted(filter.limit(), formatExpressions(filter.keys()), formatSortKey(filter.sortKey()));
             case PhysicalOperator.LookupJoin join -> formatJoin(join);
             case PhysicalOperator.Exchange exchange ->
                 "Exchange routing=" + formatRouting(exchange)
@@ -141,10 +144,12 @@ final class OperatorFormatter {
         List<String> terms = new ArrayList<>(
                 order.keys().stream().map(this::formatExpression).toList());
         terms.add(order.tieBreakers().isEmpty() ? "event order" : "event time");
-        for (SortKey key : order.tieBreakers()) {
-            terms.add(formatExpression(key.expression()) + (key.descending() ? " DESC" : ""));
-        }
+        order.tieBreakers().forEach(key -> terms.add(formatSortKey(key)));
         return terms.toString();
+    }
+
+    private String formatSortKey(SortKey key) {
+        return formatExpression(key.expression()) + (key.descending() ? " DESC" : "");
     }
 
     private String formatOver(PhysicalOperator.Over over) {

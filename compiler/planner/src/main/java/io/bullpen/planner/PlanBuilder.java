@@ -1,5 +1,7 @@
 package io.bullpen.planner;
 
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
@@ -15,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Merges the segments of all queries into one operator tree. */
@@ -111,9 +114,19 @@ final class PlanBuilder {
     private static PlanNode addRank(PlanNode source, Segment.Rank segment) {
         Segment.Input input = segment.input();
         boolean grouped = input.placement().equals(source.getProvided().routing());
-        return source.addPipeline(input.pipeline())
+        return addRankFilter(source.addPipeline(input.pipeline()), segment)
                 .addExchange(new Exchange(grouped ? null : input.placement(), input.order()))
                 .addOperator(new PhysicalOperator.RowNumber(input.keys(), segment.rank()));
+    }
+
+    private static PlanNode addRankFilter(PlanNode rows, Segment.Rank segment) {
+        List<SortKey> order = Objects.requireNonNull(segment.input().order()).tieBreakers();
+        return segment.limit() < 1
+                        || order.isEmpty()
+                        || order.getFirst().expression().type().kind() == TypeKind.VARCHAR
+                ? rows
+                : rows.addOperator(
+                        new PhysicalOperator.RankFilter(segment.input().keys(), order.getFirst(), segment.limit()));
     }
 
     private static int getFlexibility(Segment segment) {

@@ -149,8 +149,7 @@ final class PlanExplainer {
                 describeRequirement(index, new GroupKeys(merge.keys()).listColumns(), "");
             case PhysicalOperator.RowNumber rowNumber -> describeRequirement(index, rowNumber.keys(), ", rank order");
             case PhysicalOperator.Output output -> describeRequirement(index, output.keys(), ", result order");
-            case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.LookupJoin _ ->
-                Optional.empty();
+            case PhysicalOperator.RowWise _ -> Optional.empty();
         };
     }
 

@@ -197,7 +197,7 @@ final class QueryNormalizer {
         inputName = Digest.createName(
                 "rank", inputName, Objects.requireNonNull(input.order()).tieBreakers());
         ColumnReference rank = bindColumn(topN.rank(), "row_number");
-        segments.add(new Segment.Rank(input, rank));
+        segments.add(new Segment.Rank(input, rank, topN.limit()));
         eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(rank)));
         addComparison(ScalarFunction.LESS_OR_EQUAL, rank, Literal.of(topN.limit(), SqlType.BIGINT));
     }

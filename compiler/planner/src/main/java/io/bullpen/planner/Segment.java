@@ -49,8 +49,8 @@ sealed interface Segment {
     /** The columns that hold the bounds of a window. */
     record WindowBounds(ColumnReference start, ColumnReference end) {}
 
-    /** Ends in the numbering of window results. */
-    record Rank(Input input, ColumnReference rank) implements Segment {}
+    /** Ends in the numbering of window results, of which the next segment removes those above {@code limit}. */
+    record Rank(Input input, ColumnReference rank, int limit) implements Segment {}
 
     /** Ends in the query's output. */
     record Result(Input input, PhysicalOperator.Output output) implements Segment {}

@@ -54,9 +54,7 @@ public final class StateReuse {
                 case PhysicalOperator.Over over -> callsByNodeId.put(node.id(), over.calls());
                 case PhysicalOperator.WindowMerge merge -> callsByNodeId.put(node.id(), merge.calls());
                 case PhysicalOperator.Scan _,
-                        PhysicalOperator.Filter _,
-                        PhysicalOperator.ErrorFilter _,
-                        PhysicalOperator.LookupJoin _,
+                        PhysicalOperator.RowWise _,
                         PhysicalOperator.Exchange _,
                         PhysicalOperator.PaneAggregate _,
                         PhysicalOperator.RowNumber _,

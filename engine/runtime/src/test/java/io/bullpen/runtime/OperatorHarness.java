@@ -1,5 +1,4 @@
 package io.bullpen.runtime;
-import io.bullpen.runtime.expression.ExpressionScope;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class OperatorHarness<T extends Operator> {
     private final List<ColumnReader> outputs = new ArrayList<>();
     private final List<List<Object>> outputRows = new ArrayList<>();
     private final ExpressionScope scope = new ExpressionScope(this::bindInput);
-private final T operator;
+    private final T operator;
 
     public OperatorHarness(
             RandomGenerator random,
@@ -34,7 +34,7 @@ private final T operator;
         this.random = random;
         operator = factory.apply(scope, this::collectOutput);
         outputColumns.forEach(column -> outputs.add(operator.bindOutput(column)));
-scope.addConsumer(operator);
+        scope.addConsumer(operator);
     }
 
     public T getOperator() {

@@ -84,8 +84,10 @@ public final class CostModel {
         double outputRows = output.getBusiestRowsPerEvent();
         return switch (node.operator()) {
             case PhysicalOperator.Scan _ -> outputRows * DECODE_NANOS;
-            case PhysicalOperator.Filter _, PhysicalOperator.ErrorFilter _, PhysicalOperator.RowNumber _ ->
-                inputRows * FILTER_NANOS;
+            case PhysicalOperator.Filter _,
+                    PhysicalOperator.ErrorFilter _,
+                    PhysicalOperator.RankFilter _,
+                    PhysicalOperator.RowNumber _ -> inputRows * FILTER_NANOS;
             case PhysicalOperator.LookupJoin _ -> inputRows * JOIN_NANOS;
             case PhysicalOperator.Exchange exchange -> estimateExchangeNanos(exchange, input, output);
             case PhysicalOperator.Over over ->

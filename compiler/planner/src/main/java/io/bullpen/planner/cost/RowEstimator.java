@@ -88,6 +88,7 @@ public final class RowEstimator {
             case PhysicalOperator.WindowMerge merge -> applyMerge(merge.window(), input);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.ErrorFilter _,
+                    PhysicalOperator.RankFilter _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> input;

@@ -30,7 +30,7 @@ public sealed interface PhysicalOperator {
     /** Produces the accepted rows of the task's source partitions, in no particular order. */
     record Scan(StreamTable table) implements PhysicalOperator {}
 
-    /** Treats each row by itself, so it requires no grouping or order, and preserves both. */
+    /** Keeps or removes each row as it arrives, so it requires no grouping or order, and preserves both. */
     sealed interface RowWise extends PhysicalOperator {}
 
     /** Keeps the rows for which {@code predicate} is TRUE, and reports those for which it is an error. */
@@ -38,6 +38,12 @@ public sealed interface PhysicalOperator {
 
     /** Removes and reports rows with an error in {@code expressions}, so that keys and arguments hold none. */
     record ErrorFilter(List<Expression> expressions) implements RowWise {}
+
+    /**
+     * May remove any row that {@code limit} others with the same time and {@code keys} precede by {@code sortKey}, which is
+     * no string. Any subset of the rows, in any order, can prove that, so it runs before a Top-N's rows are exchanged and sorted.
+     */
+    record RankFilter(List<Expression> keys, SortKey sortKey, int limit) implements RowWise {}
 
     /** Has the meaning of the logical lookup join. */
     record LookupJoin(ReferenceTable table, List<Expression> keys, List<String> columnNames, boolean outer)

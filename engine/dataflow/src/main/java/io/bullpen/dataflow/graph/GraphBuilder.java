@@ -18,6 +18,7 @@ import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.stateless.RowNumberOperator;
+import io.bullpen.runtime.window.RankFilter;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -277,6 +278,8 @@ final class GraphBuilder {
             case PhysicalOperator.ErrorFilter(List<Expression> checked) ->
                 FilterOperator.ofErrorChecks(
                         checked, scope, output, bindErrorListener(node, scope.getOriginScope(), true));
+            case PhysicalOperator.RankFilter filter ->
+                FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
             case PhysicalOperator.LookupJoin join ->
                 FilterOperator.ofJoin(join, lookupTables.computeIfAbsent(join.table(), this::loadTable), scope, output);
         };

@@ -49,9 +49,13 @@ public final class ExactMoments {
     }
 
     /** Adds the values of {@code other}, which must be another instance. */
-public void add(ExactMoments other) { sum.add(other.sum); squares.add(other.squares); count += other.count; }
+    public void add(ExactMoments other) {
+        sum.add(other.sum);
+        squares.add(other.squares);
+        count += other.count;
+    }
 
-public void clear() {
+    public void clear() {
         count = 0;
         sum.clear();
         squares.clear();

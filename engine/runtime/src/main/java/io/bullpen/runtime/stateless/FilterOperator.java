@@ -60,6 +60,11 @@ public final class FilterOperator implements Operator {
         return new FilterOperator(input, output, filters, null);
     }
 
+    /** Keeps the rows that pass {@code filter}, which is bound on the input's origin. */
+    public static FilterOperator ofRowFilter(RowFilter filter, ExpressionScope input, ExpressionScope output) {
+        return new FilterOperator(input, output, List.of(filter), null);
+    }
+
     public static FilterOperator ofJoin(
             PhysicalOperator.LookupJoin plan, LookupTable table, ExpressionScope input, ExpressionScope output) {
         ExpressionScope origin = input.getOriginScope();

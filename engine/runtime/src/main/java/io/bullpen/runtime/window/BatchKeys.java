@@ -53,7 +53,8 @@ final class BatchKeys {
         Lookup lookup = currentLookup.get();
         lookup.requestedRowCount += rowCount;
         lookup.dense = 2 * lookup.requestedRowCount >= scope.getRowCount();
-        return (lookup.dense || lookup.previousBatchDense) && rowCount * MAX_ROWS_PER_SELECTED_ROW >= scope.getRowCount();
+        return (lookup.dense || lookup.previousBatchDense)
+                && rowCount * MAX_ROWS_PER_SELECTED_ROW >= scope.getRowCount();
     }
 
     /** Returns the ID of each row's key in {@code table}. */

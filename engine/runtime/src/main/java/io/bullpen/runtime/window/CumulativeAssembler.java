@@ -1,7 +1,6 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.plan.expression.Window;
-import io.bullpen.runtime.window.aggregate.AggregateTable;
 
 /**
  * Assembles CUMULATE windows, and TUMBLE windows as the case with one pane per period. The oldest pane of a period
@@ -12,7 +11,6 @@ final class CumulativeAssembler implements WindowAssembler {
     private final WindowSnapshots snapshots;
     private final long panesPerPeriod;
     private final long originIndex;
-    
 
     CumulativeAssembler(Window window, PaneTable table, WindowSnapshots snapshots) {
         if (window.sizeNanos() % window.slideNanos() != 0) {
@@ -46,5 +44,10 @@ final class CumulativeAssembler implements WindowAssembler {
         }
     }
 
-private void mergePane(Pane pane, Pane total) { for (GroupBatch batch : pane.listBatches()) { snapshots.markChanged(table.mergeGroups(batch, total), batch.size()); } table.removePane(pane); }
+    private void mergePane(Pane pane, Pane total) {
+        for (GroupBatch batch : pane.listBatches()) {
+            snapshots.markChanged(table.mergeGroups(batch, total), batch.size());
+        }
+        table.removePane(pane);
+    }
 }

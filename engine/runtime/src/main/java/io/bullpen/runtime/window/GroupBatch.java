@@ -22,11 +22,15 @@ final class GroupBatch {
     }
 
     GroupBatch selectRows(int[] rows, int count) {
-var selected = new GroupBatch(new int[count], new int[count]);
-for (int i = 0; i < count; i++) { selected.keyIds[i] = keyIds[rows[i]]; selected.groups[i] = groups[rows[i]]; }
-return selected; }
+        var selected = new GroupBatch(new int[count], new int[count]);
+        for (int i = 0; i < count; i++) {
+            selected.keyIds[i] = keyIds[rows[i]];
+            selected.groups[i] = groups[rows[i]];
+        }
+        return selected;
+    }
 
-int size() {
+    int size() {
         return keyIds.length;
     }
 }

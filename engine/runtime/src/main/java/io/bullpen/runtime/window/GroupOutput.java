@@ -80,11 +80,17 @@ final class GroupOutput {
                 computedBatchNumber = batchNumber;
                 computation.accept(batch, vector);
             }
-            return vector; }
+            return vector;
+        }
 
-@Override
-public void gatherRows(int[] rows, int count, Vector target) { computation.accept(batch.selectRows(rows, count), target); }
+        @Override
+        public void gatherRows(int[] rows, int count, Vector target) {
+            computation.accept(batch.selectRows(rows, count), target);
+        }
 
-@Override
-public boolean canSkipRows() { return true; } }
+        @Override
+        public boolean canSkipRows() {
+            return true;
+        }
+    }
 }

@@ -1,7 +1,7 @@
 package io.bullpen.runtime.window;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,14 +100,21 @@ final class Pane {
         return group;
     }
 
-/** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
-void assignGroups(int[] keyIds, GroupedRows batch) {
-int[] rows = batch.rows();
-int[] groups = batch.groups();
-int signBits = 0;
-for (int i = 0; i < batch.size(); i++) { groups[i] = useGroup(keyIds[rows[i]]); signBits |= groups[i] - 1; }
-for (int i = 0; signBits < 0 && i < batch.size(); i++) {
-if (groups[i] == AggregateTable.EMPTY_GROUP) { groups[i] = getOrCreateGroup(keyIds[rows[i]]); } } }
+    /** Looks up all rows before it creates any group, so that mispredicted branches do not serialize cache misses. */
+    void assignGroups(int[] keyIds, GroupedRows batch) {
+        int[] rows = batch.rows();
+        int[] groups = batch.groups();
+        int signBits = 0;
+        for (int i = 0; i < batch.size(); i++) {
+            groups[i] = useGroup(keyIds[rows[i]]);
+            signBits |= groups[i] - 1;
+        }
+        for (int i = 0; signBits < 0 && i < batch.size(); i++) {
+            if (groups[i] == AggregateTable.EMPTY_GROUP) {
+                groups[i] = getOrCreateGroup(keyIds[rows[i]]);
+            }
+        }
+    }
 
     /** Lets {@code keyRewriter} replace the key IDs of each batch. Afterwards all groups are indexed. */
     void renumberKeys(Consumer<GroupBatch> keyRewriter) {
@@ -165,7 +172,9 @@ if (groups[i] == AggregateTable.EMPTY_GROUP) { groups[i] = getOrCreateGroup(keyI
 
     int[] findGroups(int[] keyIds, int keyCount) {
         int[] groups = new int[keyCount];
-        for (int i = 0; i < keyCount; i++) { groups[i] = useGroup(keyIds[i]); }
+        for (int i = 0; i < keyCount; i++) {
+            groups[i] = useGroup(keyIds[i]);
+        }
         return groups;
     }
 }

@@ -1,10 +1,10 @@
 package io.bullpen.runtime.window;
-import io.bullpen.runtime.Origin;
 
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 
@@ -16,9 +16,9 @@ import io.bullpen.runtime.window.aggregate.AggregateTable;
 public final class PaneAggregateOperator extends PaneOperator {
 
     private final Origin origin;
-private final BatchKeys originKeys;
-private final RowGrouper originRows;
-private final RowGrouper copiedRows;
+    private final BatchKeys originKeys;
+    private final RowGrouper originRows;
+    private final RowGrouper copiedRows;
 
     public PaneAggregateOperator(
             PhysicalOperator.PaneAggregate plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
@@ -26,16 +26,20 @@ private final RowGrouper copiedRows;
         PaneGrid grid = new PaneGrid(plan.paneNanos(), 0);
         super(new PaneTable(grid, keys, aggregates), plan.keys(), downstream);
         origin = binder.getOrigin();
-originKeys = BatchKeys.shareIn(origin.getScope(), listExpressions(plan.keys()));
-originRows = bindRows(plan, origin.getScope());
-copiedRows = bindRows(plan, binder);
+        originKeys = BatchKeys.shareIn(origin.getScope(), listExpressions(plan.keys()));
+        originRows = bindRows(plan, origin.getScope());
+        copiedRows = bindRows(plan, binder);
 
         aggregates.getPartialVectors().forEach(output::exposeVector);
     }
 
     @Override
     public void acceptBatch(int rowCount) {
-        if (originKeys.requestRows(rowCount)) { originRows.addRows(originKeys.readKeyIds(table.getKeys()), origin.readRows(), rowCount); } else { copiedRows.addBatch(rowCount); }
+        if (originKeys.requestRows(rowCount)) {
+            originRows.addRows(originKeys.readKeyIds(table.getKeys()), origin.readRows(), rowCount);
+        } else {
+            copiedRows.addBatch(rowCount);
+        }
     }
 
     @Override
@@ -53,10 +57,15 @@ copiedRows = bindRows(plan, binder);
     }
 
     private RowGrouper bindRows(PhysicalOperator.PaneAggregate plan, InputBinder binder) {
-AggregateTable aggregates = table.getAggregates();
-return new RowGrouper(table, listExpressions(plan.keys()), binder, plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder)); }
+        AggregateTable aggregates = table.getAggregates();
+        return new RowGrouper(
+                table,
+                listExpressions(plan.keys()),
+                binder,
+                plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder));
+    }
 
-private void emitOldestPane(long timeNanos) {
+    private void emitOldestPane(long timeNanos) {
         Pane pane = table.getOldestPane();
         for (GroupBatch batch : pane.listBatches()) {
             table.getAggregates().computePartials(batch.getGroups(), batch.size());

@@ -2,7 +2,6 @@ package io.bullpen.runtime.window;
 
 import io.bullpen.plan.expression.Window;
 import java.math.BigInteger;
-import java.util.Arrays;
 
 /**
  * Divides event time into numbered panes. Window arithmetic uses these indexes, because a boundary in nanoseconds can
@@ -32,6 +31,4 @@ record PaneGrid(long paneNanos, long phaseNanos) {
     long getStartNanos(long paneIndex) {
         return paneIndex * paneNanos + phaseNanos;
     }
-
-
 }

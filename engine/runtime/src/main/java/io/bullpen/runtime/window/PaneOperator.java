@@ -1,7 +1,7 @@
 package io.bullpen.runtime.window;
-import io.bullpen.plan.expression.Expression;
 
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
@@ -19,9 +19,11 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
         output = new GroupOutput(keys, table, downstream);
     }
 
-    static List<Expression> listExpressions(List<NamedExpression> keys) { return keys.stream().map(NamedExpression::expression).toList(); }
+    static List<Expression> listExpressions(List<NamedExpression> keys) {
+        return keys.stream().map(NamedExpression::expression).toList();
+    }
 
-/** Emits the groups that {@code step} has completed. */
+    /** Emits the groups that {@code step} has completed. */
     abstract void emitCompletedGroups(Step step);
 
     @Override

@@ -1,25 +1,13 @@
 package io.bullpen.runtime.window;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
 
-import io.bullpen.data.SqlType;
-import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.BoundColumns;
-import io.bullpen.runtime.BufferPool;
-import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The panes of an operator that have a row, with the keys and the aggregates to which they refer. */
 final class PaneTable {
@@ -27,7 +15,7 @@ final class PaneTable {
     private final PaneGrid grid;
     private final SharedKeyTable sharedKeys;
     private final AggregateTable aggregates;
-    
+
     private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
     private KeyTable keys;
     private long paneBytes;
@@ -38,7 +26,12 @@ final class PaneTable {
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
 
-PaneTable(PaneGrid grid, SharedKeyTable sharedKeys, AggregateTable aggregates) { this.grid = grid; this.sharedKeys = sharedKeys; this.aggregates = aggregates; keys = sharedKeys.getCurrentTable(0); }
+    PaneTable(PaneGrid grid, SharedKeyTable sharedKeys, AggregateTable aggregates) {
+        this.grid = grid;
+        this.sharedKeys = sharedKeys;
+        this.aggregates = aggregates;
+        keys = sharedKeys.getCurrentTable(0);
+    }
 
     PaneGrid getGrid() {
         return grid;
@@ -68,20 +61,27 @@ PaneTable(PaneGrid grid, SharedKeyTable sharedKeys, AggregateTable aggregates) {
         return grid.getStartNanos(stepLastPaneIndex + 1);
     }
 
-long getStepFirstPaneIndex() { return stepFirstPaneIndex; }
+    long getStepFirstPaneIndex() {
+        return stepFirstPaneIndex;
+    }
 
-long getStepLastPaneIndex() { return stepLastPaneIndex; }
+    long getStepLastPaneIndex() {
+        return stepLastPaneIndex;
+    }
 
-/** Writes the group of each row of {@code batch}, which is that of {@code pane} for the row's element of {@code keyIds}. */
-void assignGroups(Pane pane, int[] keyIds, GroupedRows batch) { pane.reserveKeys(keys.size(), batch.size()); pane.assignGroups(keyIds, batch); }
+    /** Writes the group of each row of {@code batch}, which is that of {@code pane} for the row's element of {@code keyIds}. */
+    void assignGroups(Pane pane, int[] keyIds, GroupedRows batch) {
+        pane.reserveKeys(keys.size(), batch.size());
+        pane.assignGroups(keyIds, batch);
+    }
 
-/** Adds each of {@code sources} to the group of its key in {@code target}, and returns those groups. */
-int[] mergeGroups(GroupBatch sources, Pane target) {
-int[] groups = new int[sources.size()];
-assignGroups(target, sources.getKeyIds(), GroupedRows.ofAllRows(groups, groups.length));
-aggregates.mergeGroups(AggregateTable.Scope.ALL, sources.getGroups(), groups, groups.length);
-return groups;
-}
+    /** Adds each of {@code sources} to the group of its key in {@code target}, and returns those groups. */
+    int[] mergeGroups(GroupBatch sources, Pane target) {
+        int[] groups = new int[sources.size()];
+        assignGroups(target, sources.getKeyIds(), GroupedRows.ofAllRows(groups, groups.length));
+        aggregates.mergeGroups(AggregateTable.Scope.ALL, sources.getGroups(), groups, groups.length);
+        return groups;
+    }
 
     boolean isEmpty() {
         return panes.isEmpty();
@@ -112,9 +112,11 @@ return groups;
     }
 
     /** Returns a pane that is not among {@link #getPanes}. The caller releases its groups. */
-Pane createDetachedPane(long paneIndex, Pane.Layout layout) { return new Pane(paneIndex, aggregates, layout, change -> paneBytes += change); }
+    Pane createDetachedPane(long paneIndex, Pane.Layout layout) {
+        return new Pane(paneIndex, aggregates, layout, change -> paneBytes += change);
+    }
 
-void removePane(Pane pane) {
+    void removePane(Pane pane) {
         panes.remove(pane.getIndex());
         nextLayout = pane.releaseGroups();
     }
@@ -141,12 +143,4 @@ void removePane(Pane pane) {
     long getOwnedBytes() {
         return aggregates.getRetainedBytes() + paneBytes;
     }
-
-
-
-
-
-
-
-
 }

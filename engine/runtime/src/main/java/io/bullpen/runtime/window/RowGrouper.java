@@ -1,5 +1,4 @@
 package io.bullpen.runtime.window;
-import org.jspecify.annotations.Nullable;
 
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -12,12 +11,13 @@ import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.GroupedRows;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the group of each input row from its key and time, and passes the rows to the aggregates. */
 final class RowGrouper {
     private static final int CACHED_PANE_COUNT = 8;
 
-private final PaneTable table;
+    private final PaneTable table;
     private final AggregateTable.Input input;
     private final BoundColumns keyColumns;
     private final ColumnReader timeColumn;
@@ -89,12 +89,16 @@ private final PaneTable table;
         int[] groups = groupBuffer.get();
         PaneGrid grid = table.getGrid();
         @Nullable Pane[] cachedPanes = new Pane[CACHED_PANE_COUNT];
-for (int i = 0; i < count; i++) { long paneIndex = grid.getPaneIndex(times[rows[i]]);
-int slot = (int) paneIndex & (CACHED_PANE_COUNT - 1);
-Pane pane = cachedPanes[slot];
-if (pane == null || pane.getIndex() != paneIndex) {
-int expectedRowCount = pane == null ? count : 1;
-pane = table.getOrCreatePane(paneIndex); pane.reserveKeys(table.getKeys().size(), expectedRowCount); cachedPanes[slot] = pane; }
+        for (int i = 0; i < count; i++) {
+            long paneIndex = grid.getPaneIndex(times[rows[i]]);
+            int slot = (int) paneIndex & (CACHED_PANE_COUNT - 1);
+            Pane pane = cachedPanes[slot];
+            if (pane == null || pane.getIndex() != paneIndex) {
+                int expectedRowCount = pane == null ? count : 1;
+                pane = table.getOrCreatePane(paneIndex);
+                pane.reserveKeys(table.getKeys().size(), expectedRowCount);
+                cachedPanes[slot] = pane;
+            }
             groups[i] = pane.getOrCreateGroup(keyIds[rows[i]]);
         }
         input.addRows(new GroupedRows(rows, groups, count));

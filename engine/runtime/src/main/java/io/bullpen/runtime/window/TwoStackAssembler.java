@@ -24,12 +24,11 @@ import java.util.function.IntPredicate;
  * </pre>
  *
  * Suffixes of value sets would need quadratic memory, so sets are added to and subtracted from the window directly.
- * The panes themselves never change, and all state here is derived from them, so snapshots omit it. 
+ * The panes themselves never change, and all state here is derived from them, so snapshots omit it.
  */
 final class TwoStackAssembler extends HopAssembler {
-    
+
     private final AggregateTable aggregates;
-    
 
     /** The oldest suffix is first. */
     private final Deque<Suffix> suffixes = new ArrayDeque<>();
@@ -45,16 +44,21 @@ final class TwoStackAssembler extends HopAssembler {
     private long backStartIndex = Long.MIN_VALUE;
     private long backEndIndex = Long.MIN_VALUE;
 
-TwoStackAssembler(Window window, PaneTable table) { super(window, table); aggregates = table.getAggregates(); }
+    TwoStackAssembler(Window window, PaneTable table) {
+        super(window, table);
+        aggregates = table.getAggregates();
+    }
 
-@Override
-void emitWindow(long startIndex, long endIndex, WindowConsumer consumer) {
-table.listPanes(backEndIndex, endIndex).forEach(this::admitPane);
-backEndIndex = endIndex;
-for (int first = 0; first < activeKeys.size(); first += GroupBatch.CAPACITY) {
-int last = Math.min(first + GroupBatch.CAPACITY, activeKeys.size());
-consumer.acceptGroups(combineStacks(Arrays.copyOfRange(activeKeys.elements(), first, last)), startIndex, endIndex);
-}}
+    @Override
+    void emitWindow(long startIndex, long endIndex, WindowConsumer consumer) {
+        table.listPanes(backEndIndex, endIndex).forEach(this::admitPane);
+        backEndIndex = endIndex;
+        for (int first = 0; first < activeKeys.size(); first += GroupBatch.CAPACITY) {
+            int last = Math.min(first + GroupBatch.CAPACITY, activeKeys.size());
+            consumer.acceptGroups(
+                    combineStacks(Arrays.copyOfRange(activeKeys.elements(), first, last)), startIndex, endIndex);
+        }
+    }
 
     @Override
     public void discardDerivedState() {
@@ -100,7 +104,7 @@ consumer.acceptGroups(combineStacks(Arrays.copyOfRange(activeKeys.elements(), fi
     }
 
     @Override
-void evictPanesBefore(long startIndex) {
+    void evictPanesBefore(long startIndex) {
         List<Pane> evicted = table.listPanes(Long.MIN_VALUE, startIndex);
         if (evicted.isEmpty()) {
             return;
@@ -108,7 +112,8 @@ void evictPanesBefore(long startIndex) {
         for (Pane pane : evicted) {
             if (pane.getIndex() < backEndIndex) {
                 pane.listBatches()
-                        .forEach(batch -> aggregates.addMultiplicities(batch.getGroups(), gatherGroups(windowGroups, batch), batch.size(), -1));
+                        .forEach(batch -> aggregates.addMultiplicities(
+                                batch.getGroups(), gatherGroups(windowGroups, batch), batch.size(), -1));
             }
             table.removePane(pane);
         }

@@ -34,14 +34,14 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
             PhysicalOperator.WindowMerge plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
 
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-        super(
-                new PaneTable(PaneGrid.of(plan.window()), keys, aggregates),
-                plan.keys(),
-                downstream);
+        super(new PaneTable(PaneGrid.of(plan.window()), keys, aggregates), plan.keys(), downstream);
         grid = table.getGrid();
         snapshots = new WindowSnapshots(table);
-AggregateTable.Input partials = aggregates.bindPartials(binder);
-input = new RowGrouper(table, listExpressions(plan.keys()), binder, batch -> { partials.addRows(batch); snapshots.markChanged(batch.groups(), batch.size()); });
+        AggregateTable.Input partials = aggregates.bindPartials(binder);
+        input = new RowGrouper(table, listExpressions(plan.keys()), binder, batch -> {
+            partials.addRows(batch);
+            snapshots.markChanged(batch.groups(), batch.size());
+        });
         assembler = switch (plan.window().kind()) {
             case TUMBLE, CUMULATE -> new CumulativeAssembler(plan.window(), table, snapshots);
             case HOP -> HopAssembler.create(plan.window(), table);
@@ -58,8 +58,10 @@ input = new RowGrouper(table, listExpressions(plan.keys()), binder, batch -> { p
         }
     }
 
-@Override
-public void acceptBatch(int rowCount) { input.addBatch(rowCount); }
+    @Override
+    public void acceptBatch(int rowCount) {
+        input.addBatch(rowCount);
+    }
 
     @Override
     void emitCompletedGroups(Step step) {

@@ -1,5 +1,4 @@
 package io.bullpen.runtime.window;
-import io.bullpen.runtime.expression.ExpressionScope;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,8 +76,8 @@ class WindowOperatorsTest {
                 new Window(Window.Kind.TUMBLE, 4 * PANE, 4 * PANE, -5 * PANE),
                 new Window(Window.Kind.HOP, 10 * PANE, 4 * PANE, 3 * PANE),
                 new Window(Window.Kind.HOP, 9 * PANE, PANE, 0),
-new Window(Window.Kind.HOP, 15 * PANE, 2 * PANE, PANE),
-new Window(Window.Kind.HOP, 2 * PANE, 2 * PANE, 0),
+                new Window(Window.Kind.HOP, 15 * PANE, 2 * PANE, PANE),
+                new Window(Window.Kind.HOP, 2 * PANE, 2 * PANE, 0),
                 new Window(Window.Kind.HOP, 2 * PANE, 5 * PANE, PANE),
                 new Window(Window.Kind.CUMULATE, 6 * PANE, PANE, 0),
                 new Window(Window.Kind.CUMULATE, 8 * PANE, 2 * PANE, 5 * PANE));
@@ -163,23 +162,29 @@ new Window(Window.Kind.HOP, 2 * PANE, 2 * PANE, 0),
     }
 
     @Test
-void keepsNarrowValuesWhenTheFirstWideOneArrives() {
-List<AggregateCall> calls = listAllCalls().stream().filter(call -> NOTIONAL.equals(call.argument())).toList();
-PhysicalOperator.WindowMerge plan = createPlan(HOP, List.of(SYMBOL), calls);
-for (int narrowCount = 20; narrowCount < 200; narrowCount += 20) {
-List<Map<String, Object>> rows = drawRows(200);
-rows.subList(0, narrowCount).forEach(row -> row.put(NOTIONAL.name(), RandomValues.drawValue(random, NOTIONAL.type(), 0)));
-for (PhysicalOperator.WindowMerge variant : List.of(plan, plan.withOrderedInput())) {
-var harness = createHarness(variant);
-harness.feedRows(rows.subList(0, narrowCount));
-List<List<Object>> results = new ArrayList<>(harness.finishStep(new Step(Position.BEGINNING, getPosition(rows.get(narrowCount)), true)));
-harness.feedRows(rows.subList(narrowCount, rows.size()));
-results.addAll(finishAt(harness, 2 * CENTURY_NANOS));
-assertSameRows(results, WindowOracle.computeResults(plan, rows));
-}}}
+    void keepsNarrowValuesWhenTheFirstWideOneArrives() {
+        List<AggregateCall> calls = listAllCalls().stream()
+                .filter(call -> NOTIONAL.equals(call.argument()))
+                .toList();
+        PhysicalOperator.WindowMerge plan = createPlan(HOP, List.of(SYMBOL), calls);
+        for (int narrowCount = 20; narrowCount < 200; narrowCount += 20) {
+            List<Map<String, Object>> rows = drawRows(200);
+            rows.subList(0, narrowCount)
+                    .forEach(row -> row.put(NOTIONAL.name(), RandomValues.drawValue(random, NOTIONAL.type(), 0)));
+            for (PhysicalOperator.WindowMerge variant : List.of(plan, plan.withOrderedInput())) {
+                var harness = createHarness(variant);
+                harness.feedRows(rows.subList(0, narrowCount));
+                List<List<Object>> results = new ArrayList<>(
+                        harness.finishStep(new Step(Position.BEGINNING, getPosition(rows.get(narrowCount)), true)));
+                harness.feedRows(rows.subList(narrowCount, rows.size()));
+                results.addAll(finishAt(harness, 2 * CENTURY_NANOS));
+                assertSameRows(results, WindowOracle.computeResults(plan, rows));
+            }
+        }
+    }
 
-@Test
-void returnsPositiveZeroIfAnAverageUnderflows() {
+    @Test
+    void returnsPositiveZeroIfAnAverageUnderflows() {
         ColumnReference ratio = new ColumnReference("ratio", SqlType.DOUBLE);
         var harness = createHarness(createPlan(TUMBLE, List.of(), List.of(createCall(AggregateFunction.AVG, ratio))));
         harness.feedRows(List.of(createRow(0, ratio, -Double.MIN_VALUE), createRow(1, ratio, 0.0)));
@@ -268,8 +273,9 @@ void returnsPositiveZeroIfAnAverageUnderflows() {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {3, 7})
-void boundsMemoryWhenKeysAndDistinctValuesChurn(int paneCount) { Window window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
+    @ValueSource(ints = {3, 7})
+    void boundsMemoryWhenKeysAndDistinctValuesChurn(int paneCount) {
+        Window window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
         var harness = createHarness(createPlan(
                 window,
                 List.of(SYMBOL),
@@ -292,8 +298,9 @@ void boundsMemoryWhenKeysAndDistinctValuesChurn(int paneCount) { Window window =
     }
 
     @ParameterizedTest
-@ValueSource(ints = {4, 7})
-void keepsSlidingSumsOfReturningKeysWhenKeyIdsChange(int paneCount) { Window window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
+    @ValueSource(ints = {4, 7})
+    void keepsSlidingSumsOfReturningKeysWhenKeyIdsChange(int paneCount) {
+        Window window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
         var harness = createHarness(
                 createPlan(window, List.of(QUANTITY), List.of(createCall(AggregateFunction.SUM, QUANTITY))));
         List<List<Long>> keysByPane = new ArrayList<>();
@@ -346,11 +353,13 @@ void keepsSlidingSumsOfReturningKeysWhenKeyIdsChange(int paneCount) { Window win
     private List<List<Object>> runStep(
             PhysicalOperator.WindowMerge plan, Task task, List<Map<String, Object>> rows, Step step) {
         task.harness().getOperator().beginStep(step);
-// A pane copies its rows if it selects few, and otherwise reads them in place.
-int excludedCount = rows.size() == 1 ? 40 : random.nextInt(2);
+        // A pane copies its rows if it selects few, and otherwise reads them in place.
+        int excludedCount = rows.size() == 1 ? 40 : random.nextInt(2);
         task.harness()
                 .feedRows(rows.stream()
-                        .filter(row -> task.ownsKey(plan.keys().stream().map(key -> row.get(key.name())))).flatMap(row -> Stream.concat(drawExcludedRows(row, excludedCount), Stream.of(row))).toList());
+                        .filter(row -> task.ownsKey(plan.keys().stream().map(key -> row.get(key.name()))))
+                        .flatMap(row -> Stream.concat(drawExcludedRows(row, excludedCount), Stream.of(row)))
+                        .toList());
         List<List<Object>> results = task.harness().finishStep(step);
         assertThat(results.stream().map(row -> (Long) row.get(1)).toList())
                 .isSorted()
@@ -366,13 +375,19 @@ int excludedCount = rows.size() == 1 ? 40 : random.nextInt(2);
     }
 
     private Stream<Map<String, Object>> drawExcludedRows(Map<String, Object> neighbor, int rowCount) {
-Map<String, Object> row = new HashMap<>(neighbor);
-row.put(WindowPipeline.SHARD.name(), WindowPipeline.EXCLUDED_SHARD);
-for (ColumnReference column : COLUMNS) { row.put(column.name(), random.nextInt(8) == 0 ? EvaluationError.OVERFLOW : RandomValues.drawValue(random, column.type(), 0.2)); }
-return Collections.nCopies(rowCount, row).stream();
-}
+        Map<String, Object> row = new HashMap<>(neighbor);
+        row.put(WindowPipeline.SHARD.name(), WindowPipeline.EXCLUDED_SHARD);
+        for (ColumnReference column : COLUMNS) {
+            row.put(
+                    column.name(),
+                    random.nextInt(8) == 0
+                            ? EvaluationError.OVERFLOW
+                            : RandomValues.drawValue(random, column.type(), 0.2));
+        }
+        return Collections.nCopies(rowCount, row).stream();
+    }
 
-private List<Task> restoreTasks(PhysicalOperator.WindowMerge plan, List<Task> writers) {
+    private List<Task> restoreTasks(PhysicalOperator.WindowMerge plan, List<Task> writers) {
         int taskCount = random.nextInt(1, 4);
         List<Task> tasks = IntStream.range(0, taskCount)
                 .mapToObj(index -> new Task(index, taskCount, createHarness(plan), new ArrayList<>()))

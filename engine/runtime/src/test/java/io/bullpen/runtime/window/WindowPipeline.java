@@ -1,15 +1,10 @@
 package io.bullpen.runtime.window;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import io.bullpen.runtime.expression.RowFilter;
-import io.bullpen.runtime.expression.ExpressionScope;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
@@ -18,8 +13,12 @@ import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Chains fine panes with an additional key, a combining aggregate that removes that key, and the window merge.
@@ -28,13 +27,13 @@ import java.util.List;
 final class WindowPipeline implements StatefulOperator {
     static final ColumnReference SHARD = new ColumnReference("shard", SqlType.INT);
     static final long EXCLUDED_SHARD = -1;
-static final Step UNBOUNDED_STEP = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
+    static final Step UNBOUNDED_STEP = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
 
     private final List<Operator> stages = new ArrayList<>();
     private final WindowMergeOperator merge;
     private final ExpressionScope source;
-private ExpressionScope lastScope;
-private boolean stepBegun;
+    private ExpressionScope lastScope;
+    private boolean stepBegun;
 
     WindowPipeline(PhysicalOperator.WindowMerge plan, long paneNanos, InputBinder binder, BatchConsumer downstream) {
         List<NamedExpression> shardedKeys = new ArrayList<>(plan.keys());
@@ -43,18 +42,21 @@ private boolean stepBegun;
         var first = new PhysicalOperator.PaneAggregate(paneNanos / 2, shardedKeys, plan.calls(), false);
         var second = new PhysicalOperator.PaneAggregate(
                 paneNanos, plan.keys(), plan.calls().reversed(), true);
-source = new ExpressionScope(binder);
-lastScope = source.deriveScope(binder);
-source.addConsumer(lastScope.selectRowsOf(source, List.of(bindShardFilter())));
-if (plan.ordered()) {
-addPanes(new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false).withOrderedInput(), keys);
-} else {
-addPanes(first, new SharedKeyTable(shardedKeys));
-addPanes(second, keys);
-}
-merge = new WindowMergeOperator(plan, keys, lastScope, downstream);
-lastScope.addConsumer(merge);
-stages.add(merge);
+        source = new ExpressionScope(binder);
+        lastScope = source.deriveScope(binder);
+        source.addConsumer(lastScope.selectRowsOf(source, List.of(bindShardFilter())));
+        if (plan.ordered()) {
+            addPanes(
+                    new PhysicalOperator.PaneAggregate(paneNanos / 2, plan.keys(), plan.calls(), false)
+                            .withOrderedInput(),
+                    keys);
+        } else {
+            addPanes(first, new SharedKeyTable(shardedKeys));
+            addPanes(second, keys);
+        }
+        merge = new WindowMergeOperator(plan, keys, lastScope, downstream);
+        lastScope.addConsumer(merge);
+        stages.add(merge);
     }
 
     @Override
@@ -111,16 +113,18 @@ stages.add(merge);
         return merge.getRetainedBytes();
     }
 
-private void addPanes(PhysicalOperator.PaneAggregate plan, SharedKeyTable keys) {
-int index = stages.size();
-ExpressionScope output = source.deriveScope(column -> stages.get(index).bindOutput((ColumnReference) column));
-stages.add(new PaneAggregateOperator(plan, keys, lastScope, output));
-lastScope.addConsumer(stages.getLast());
-lastScope = output;
-}
+    private void addPanes(PhysicalOperator.PaneAggregate plan, SharedKeyTable keys) {
+        int index = stages.size();
+        ExpressionScope output = source.deriveScope(column -> stages.get(index).bindOutput((ColumnReference) column));
+        stages.add(new PaneAggregateOperator(plan, keys, lastScope, output));
+        lastScope.addConsumer(stages.getLast());
+        lastScope = output;
+    }
 
-private RowFilter bindShardFilter() {
-ColumnReader shards = source.bind(SHARD);
-return mask -> IntStream.range(0, source.getRowCount()).filter(row -> Objects.equals(shards.read().getObject(row), EXCLUDED_SHARD)).forEach(mask::removeRow);
-}
+    private RowFilter bindShardFilter() {
+        ColumnReader shards = source.bind(SHARD);
+        return mask -> IntStream.range(0, source.getRowCount())
+                .filter(row -> Objects.equals(shards.read().getObject(row), EXCLUDED_SHARD))
+                .forEach(mask::removeRow);
+    }
 }

@@ -34,7 +34,10 @@ final class AccumulatorSet {
             case COUNT_DISTINCT ->
                 shareState(call, function, DistinctAccumulator.class, () -> new DistinctAccumulator(getArgument(call)))
                         ::writeCounts;
-            case SUM -> getArgument(call).type().kind() == TypeKind.DOUBLE ? addQuotient(call, _ -> 1) : addIntegerSum(call)::writeSums;
+            case SUM ->
+                getArgument(call).type().kind() == TypeKind.DOUBLE
+                        ? addQuotient(call, _ -> 1)
+                        : addIntegerSum(call)::writeSums;
             case AVG -> addQuotient(call, addCount(call)::getCount);
             case MIN, MAX ->
                 shareState(
@@ -78,9 +81,14 @@ final class AccumulatorSet {
     }
 
     private IntegerSumAccumulator addIntegerSum(AggregateCall call) {
-return shareState(call, AggregateFunction.SUM, IntegerSumAccumulator.class, () -> new IntegerSumAccumulator(getArgument(call), store)); }
+        return shareState(
+                call,
+                AggregateFunction.SUM,
+                IntegerSumAccumulator.class,
+                () -> new IntegerSumAccumulator(getArgument(call), store));
+    }
 
-private ResultWriter addVariance(AggregateCall call) {
+    private ResultWriter addVariance(AggregateCall call) {
         var moments = shareState(
                 call,
                 AggregateFunction.VAR_POP,

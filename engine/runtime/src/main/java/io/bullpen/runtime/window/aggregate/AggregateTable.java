@@ -1,14 +1,13 @@
 package io.bullpen.runtime.window.aggregate;
-import java.util.Comparator;
-import java.util.HashMap;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.Runs;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +17,11 @@ public final class AggregateTable {
     /** A group that always exists and never holds a row. It is a valid source of a merge, but not a target. */
     public static final int EMPTY_GROUP = 0;
 
-    private static final Comparator<AggregateCall> CALL_ORDER = Comparator.comparing(AggregateCall::function).thenComparing(call -> call.type().kind()).thenComparingInt(call -> call.type().scale());
+    private static final Comparator<AggregateCall> CALL_ORDER = Comparator.comparing(AggregateCall::function)
+            .thenComparing(call -> call.type().kind())
+            .thenComparingInt(call -> call.type().scale());
 
-private final GroupStore store = new GroupStore();
+    private final GroupStore store = new GroupStore();
     private final List<ResultWriter> resultWriters;
     private final List<SharedAccumulator> accumulators;
     private final Map<Scope, BatchAdder> mergers = new EnumMap<>(Scope.class);
@@ -29,9 +30,9 @@ private final GroupStore store = new GroupStore();
     public AggregateTable(List<AggregateCall> calls, boolean ordered) {
         AccumulatorSet accumulatorSet = new AccumulatorSet(store, ordered);
         // Tables whose calls differ only in their order then share the generated loops.
-Map<AggregateCall, ResultWriter> writers = new HashMap<>();
-calls.stream().sorted(CALL_ORDER).forEach(call -> writers.put(call, accumulatorSet.addCall(call)));
-resultWriters = calls.stream().map(writers::get).toList();
+        Map<AggregateCall, ResultWriter> writers = new HashMap<>();
+        calls.stream().sorted(CALL_ORDER).forEach(call -> writers.put(call, accumulatorSet.addCall(call)));
+        resultWriters = calls.stream().map(writers::get).toList();
         accumulators = accumulatorSet.getAccumulators();
         store.allocateGroup();
     }
@@ -41,8 +42,10 @@ resultWriters = calls.stream().map(writers::get).toList();
         return bindInput(InputKind.VALUES, binder);
     }
 
-/** Binds the partial columns of the calls. */
-public Input bindPartials(InputBinder binder) { return bindInput(InputKind.PARTIALS, binder); }
+    /** Binds the partial columns of the calls. */
+    public Input bindPartials(InputBinder binder) {
+        return bindInput(InputKind.PARTIALS, binder);
+    }
 
     public int allocateGroup() {
         return store.allocateGroup();
@@ -92,17 +95,22 @@ public Input bindPartials(InputBinder binder) { return bindInput(InputKind.PARTI
         resultWriters.get(callIndex).writeResults(groups, rowCount, target);
     }
 
-/** Adds the state of {@code sources[i]} to {@code targets[i]}. */
-public void mergeGroups(Scope scope, int[] sources, int[] targets, int groupCount) {
-mergers.computeIfAbsent(scope, this::createMerger).addBatch(new Vector[0], new GroupedRows(sources, targets, groupCount)); }
+    /** Adds the state of {@code sources[i]} to {@code targets[i]}. */
+    public void mergeGroups(Scope scope, int[] sources, int[] targets, int groupCount) {
+        mergers.computeIfAbsent(scope, this::createMerger)
+                .addBatch(new Vector[0], new GroupedRows(sources, targets, groupCount));
+    }
 
-/**
- * Adds the value sets of {@code sources[i]} to the multisets of {@code targets[i]} if {@code change} is 1, and removes them again if it is -1.
- */
-public void addMultiplicities(int[] sources, int[] targets, int groupCount, int change) {
-for (SharedAccumulator shared : accumulators) {
-if (shared.accumulator() instanceof DistinctAccumulator distinct) { distinct.addMultiplicities(new GroupedRows(sources, targets, groupCount), change); }
-}}
+    /**
+     * Adds the value sets of {@code sources[i]} to the multisets of {@code targets[i]} if {@code change} is 1, and removes them again if it is -1.
+     */
+    public void addMultiplicities(int[] sources, int[] targets, int groupCount, int change) {
+        for (SharedAccumulator shared : accumulators) {
+            if (shared.accumulator() instanceof DistinctAccumulator distinct) {
+                distinct.addMultiplicities(new GroupedRows(sources, targets, groupCount), change);
+            }
+        }
+    }
 
     /** Empties the {@link Scope#SCALARS} of {@code groups}. */
     public void resetScalars(int[] groups, int groupCount) {
@@ -128,28 +136,36 @@ if (shared.accumulator() instanceof DistinctAccumulator distinct) { distinct.add
         return byteCount;
     }
 
-private Input bindInput(InputKind kind, InputBinder binder) {
-BatchAdder adder = new BatchAdder(store, kind, accumulators);
-BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
-return batch -> adder.addBatch(columns.readVectors(), batch);
-}
+    private Input bindInput(InputKind kind, InputBinder binder) {
+        BatchAdder adder = new BatchAdder(store, kind, accumulators);
+        BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
+        return batch -> adder.addBatch(columns.readVectors(), batch);
+    }
 
-private BatchAdder createMerger(Scope scope) {
-return new BatchAdder(store, InputKind.GROUPS, accumulators.stream().filter(shared -> scope.includes(shared.accumulator())).toList()); }
+    private BatchAdder createMerger(Scope scope) {
+        return new BatchAdder(
+                store,
+                InputKind.GROUPS,
+                accumulators.stream()
+                        .filter(shared -> scope.includes(shared.accumulator()))
+                        .toList());
+    }
 
+    /** Bound input columns. */
+    @FunctionalInterface
+    public interface Input {
+        /** Adds rows of the current batch to their groups. */
+        void addRows(GroupedRows batch);
+    }
 
+    /** A part of the state of a group. */
+    public enum Scope {
+        ALL,
+        /** All but the value sets of {@code COUNT(DISTINCT)}, whose size grows with the number of rows. */
+        SCALARS;
 
-/** Bound input columns. */
-@FunctionalInterface
-public interface Input {
-/** Adds rows of the current batch to their groups. */
-void addRows(GroupedRows batch); }
-
-/** A part of the state of a group. */
-public enum Scope {
-ALL,
-/** All but the value sets of {@code COUNT(DISTINCT)}, whose size grows with the number of rows. */
-SCALARS;
-
-private boolean includes(Accumulator accumulator) { return this == ALL || !(accumulator instanceof DistinctAccumulator); } }
+        private boolean includes(Accumulator accumulator) {
+            return this == ALL || !(accumulator instanceof DistinctAccumulator);
+        }
+    }
 }

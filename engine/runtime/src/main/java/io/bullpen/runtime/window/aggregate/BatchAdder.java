@@ -56,7 +56,8 @@ final class BatchAdder {
             store.prefetchGroups(batch.groups(), batch.size());
         }
         for (Pass pass : passes) {
-            pass.loop.addRows(pass.accumulators, loopColumns, store.getWords(), batch.rows(), batch.groups(), batch.size());
+            pass.loop.addRows(
+                    pass.accumulators, loopColumns, store.getWords(), batch.rows(), batch.groups(), batch.size());
         }
         for (Member member : members) {
             member.addRemainder(batch);
@@ -90,7 +91,8 @@ final class BatchAdder {
 
         Member(SharedAccumulator shared) {
             accumulator = shared.accumulator();
-            columnIndexes = shared.listInputs(kind).stream().map(columns::indexOf).toList();
+            columnIndexes =
+                    shared.listInputs(kind).stream().map(columns::indexOf).toList();
             inputs = new Vector[columnIndexes.size()];
         }
 
@@ -128,8 +130,10 @@ final class BatchAdder {
         private final UpdateLoop loop;
 
         Pass(List<Member> passMembers) {
-            accumulators = passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
-            List<UpdateCall> calls = passMembers.stream().map(Member::createCall).toList();
+            accumulators =
+                    passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
+            List<UpdateCall> calls =
+                    passMembers.stream().map(Member::createCall).toList();
             loop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(kind, calls, store.getStride()));
         }
     }

@@ -1,11 +1,10 @@
 package io.bullpen.runtime.window.aggregate;
-import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.Runs;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +13,15 @@ final class CountAccumulator implements Accumulator {
     private final @Nullable Expression argument;
     private final GroupStore store;
     private final int offset;
-private final WordUpdate rowUpdate;
-private final WordUpdate countUpdate;
+    private final WordUpdate rowUpdate;
+    private final WordUpdate countUpdate;
 
     CountAccumulator(@Nullable Expression argument, GroupStore store) {
         this.argument = argument;
         this.store = store;
         offset = store.reserveWords(0);
-rowUpdate = new WordUpdate(getClass(), "addRow", offset, null);
-countUpdate = new WordUpdate(getClass(), "addCount", offset, null, Operand.FIRST_WORD);
+        rowUpdate = new WordUpdate(getClass(), "addRow", offset, null);
+        countUpdate = new WordUpdate(getClass(), "addCount", offset, null, Operand.FIRST_WORD);
     }
 
     @Override
@@ -35,8 +34,10 @@ countUpdate = new WordUpdate(getClass(), "addCount", offset, null, Operand.FIRST
         return argument == null ? List.of() : List.of(argument);
     }
 
-@Override
-public WordUpdate findWordUpdate(InputKind kind) { return kind == InputKind.VALUES ? rowUpdate : countUpdate; }
+    @Override
+    public WordUpdate findWordUpdate(InputKind kind) {
+        return kind == InputKind.VALUES ? rowUpdate : countUpdate;
+    }
 
     void addRow(long[] state, int index) {
         state[index]++;
@@ -45,8 +46,6 @@ public WordUpdate findWordUpdate(InputKind kind) { return kind == InputKind.VALU
     void addCount(long[] state, int index, long count) {
         state[index] += count;
     }
-
-
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {

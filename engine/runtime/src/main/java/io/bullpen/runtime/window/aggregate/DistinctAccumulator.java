@@ -121,7 +121,9 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     /** A value that has a multiplicity is also in the set of a pane. */
     private void removeUnusedValues() {
         BitSet used = new BitSet(values.size());
-        objects.streamObjects().flatMapToInt(set -> Arrays.stream(set.listIds())).forEach(used::set);
+        objects.streamObjects()
+                .flatMapToInt(set -> Arrays.stream(set.listIds()))
+                .forEach(used::set);
         int[] usedIds = used.stream().toArray();
         values.retainKeys(usedIds, usedIds.length);
         IntUnaryOperator newIds = id -> Arrays.binarySearch(usedIds, id);
@@ -129,8 +131,10 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         multiplicities.updateObjects(counts -> {
             Int2IntOpenHashMap previous = counts.clone();
             counts.clear();
-            previous.int2IntEntrySet().fastForEach(entry -> counts.put(newIds.applyAsInt(entry.getIntKey()), entry.getIntValue()));
+            previous.int2IntEntrySet()
+                    .fastForEach(entry -> counts.put(newIds.applyAsInt(entry.getIntKey()), entry.getIntValue()));
         });
-        compactionSize = MIN_COMPACTION_SIZE + 2 * objects.streamObjects().mapToLong(IdSet::size).sum();
+        compactionSize = MIN_COMPACTION_SIZE
+                + 2 * objects.streamObjects().mapToLong(IdSet::size).sum();
     }
 }

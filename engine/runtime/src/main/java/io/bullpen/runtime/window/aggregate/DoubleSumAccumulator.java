@@ -1,5 +1,4 @@
 package io.bullpen.runtime.window.aggregate;
-import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -9,6 +8,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.state.ExactSum;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 
@@ -22,16 +22,17 @@ final class DoubleSumAccumulator implements Accumulator {
     private final PresenceBit presence;
     private final int offset;
     private final Residues residues;
-private final WordUpdate valueUpdate;
-private final WordUpdate sumUpdate;
+    private final WordUpdate valueUpdate;
+    private final WordUpdate sumUpdate;
 
     DoubleSumAccumulator(Expression argument, GroupStore store) {
         this.store = store;
         presence = store.reservePresenceBit();
         offset = store.reserveWords(0, 0);
         residues = new Residues(argument);
-valueUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
-sumUpdate = new WordUpdate(getClass(), "addWords", offset, presence, Operand.FIRST_WORD, Operand.SECOND_WORD, Operand.GROUP);
+        valueUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
+        sumUpdate = new WordUpdate(
+                getClass(), "addWords", offset, presence, Operand.FIRST_WORD, Operand.SECOND_WORD, Operand.GROUP);
     }
 
     @Override
@@ -47,10 +48,15 @@ sumUpdate = new WordUpdate(getClass(), "addWords", offset, presence, Operand.FIR
         return residues.getInputs();
     }
 
-@Override
-public WordUpdate findWordUpdate(InputKind kind) { return kind == InputKind.VALUES ? valueUpdate : sumUpdate; }
+    @Override
+    public WordUpdate findWordUpdate(InputKind kind) {
+        return kind == InputKind.VALUES ? valueUpdate : sumUpdate;
+    }
 
-void addWords(long[] state, int index, long highWord, long lowWord, int group) { addWord(state, index, highWord, group); addWord(state, index, lowWord, group); }
+    void addWords(long[] state, int index, long highWord, long lowWord, int group) {
+        addWord(state, index, highWord, group);
+        addWord(state, index, lowWord, group);
+    }
 
     void addWord(long[] state, int index, long word, int group) {
         double value = Double.longBitsToDouble(word);
@@ -69,11 +75,15 @@ void addWords(long[] state, int index, long highWord, long lowWord, int group) {
         state[index + 1] = Double.doubleToRawLongBits(low + highError);
     }
 
-@Override
-public void addPartials(Vector[] partials, GroupedRows batch) { residues.addPartials(new Vector[] {partials[2]}, batch); }
+    @Override
+    public void addPartials(Vector[] partials, GroupedRows batch) {
+        residues.addPartials(new Vector[] {partials[2]}, batch);
+    }
 
-@Override
-public void addGroups(GroupedRows batch) { residues.addGroups(batch); }
+    @Override
+    public void addGroups(GroupedRows batch) {
+        residues.addGroups(batch);
+    }
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
@@ -128,10 +138,12 @@ public void addGroups(GroupedRows batch) { residues.addGroups(batch); }
         }
 
         @Override
-void addObject(ExactSum target, ExactSum source) { target.add(source); }
+        void addObject(ExactSum target, ExactSum source) {
+            target.add(source);
+        }
 
-@Override
-void serializeObject(ExactSum sum, ByteWriter target) {
+        @Override
+        void serializeObject(ExactSum sum, ByteWriter target) {
             sum.writeTo(target);
         }
 

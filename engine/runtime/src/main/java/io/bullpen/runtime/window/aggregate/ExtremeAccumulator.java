@@ -1,12 +1,11 @@
 package io.bullpen.runtime.window.aggregate;
-import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.Runs;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 /** MIN or MAX. A value of a single word starts as the identity, so its update has no branch. */
 final class ExtremeAccumulator extends SelectingAccumulator {
@@ -42,8 +41,6 @@ final class ExtremeAccumulator extends SelectingAccumulator {
                 Math.max(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
     }
 
-
-
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
         return !store.isPresent(presence, group) || (minimum ? -1L : 1L) * value.compareRow(inputs[0], row, group) > 0;
@@ -56,6 +53,4 @@ final class ExtremeAccumulator extends SelectingAccumulator {
         }
         return minimum ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
-
-
 }

@@ -1,5 +1,4 @@
 package io.bullpen.runtime.window.aggregate;
-import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
@@ -7,7 +6,7 @@ import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.Runs;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import java.util.List;
 
 /** FIRST_VALUE or LAST_VALUE of input in any order. The value's time and sequence follow it, XOR {@code orderMask}. */
@@ -38,15 +37,25 @@ final class FirstLastAccumulator extends SelectingAccumulator {
 
     @Override
     WordUpdate createWordUpdate(InputKind kind) {
-        return new WordUpdate(getClass(), kind == InputKind.GROUPS ? "addStoredWord" : "addWord", value.getOffset(), presence, Operand.FIRST_WORD, Operand.SECOND_WORD, Operand.THIRD_WORD);
+        return new WordUpdate(
+                getClass(),
+                kind == InputKind.GROUPS ? "addStoredWord" : "addWord",
+                value.getOffset(),
+                presence,
+                Operand.FIRST_WORD,
+                Operand.SECOND_WORD,
+                Operand.THIRD_WORD);
     }
 
-void addWord(long[] state, int index, long word, long time, long sequence) { addStoredWord(state, index, word, time ^ orderMask, sequence ^ orderMask); }
+    void addWord(long[] state, int index, long word, long time, long sequence) {
+        addStoredWord(state, index, word, time ^ orderMask, sequence ^ orderMask);
+    }
 
-void addStoredWord(long[] state, int index, long word, long storedTime, long storedSequence) {
-if (selectPosition(state, index + 1, storedTime, storedSequence)) { state[index] = word; } }
-
-
+    void addStoredWord(long[] state, int index, long word, long storedTime, long storedSequence) {
+        if (selectPosition(state, index + 1, storedTime, storedSequence)) {
+            state[index] = word;
+        }
+    }
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
@@ -73,8 +82,6 @@ if (selectPosition(state, index + 1, storedTime, storedSequence)) { state[index]
         partials[1].fillRows(rowCount, position.timeNanos());
         partials[2].fillRows(rowCount, position.sequence());
     }
-
-
 
     /** Stores the position and returns true if it is above the one at {@code index}. */
     private static boolean selectPosition(long[] state, int index, long time, long sequence) {

@@ -1,11 +1,11 @@
 package io.bullpen.runtime.window.aggregate;
-import java.util.function.Consumer;
 
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -60,13 +60,19 @@ final class GroupObjects<T> {
         }
     }
 
-    boolean isEmpty() { return objects.isEmpty(); }
+    boolean isEmpty() {
+        return objects.isEmpty();
+    }
 
-void updateObjects(Consumer<T> update) {
-for (int group = 0; group < objects.size(); group++) { if (objects.get(group) != null) { update.accept(getOrCreateObject(group)); } }
-}
+    void updateObjects(Consumer<T> update) {
+        for (int group = 0; group < objects.size(); group++) {
+            if (objects.get(group) != null) {
+                update.accept(getOrCreateObject(group));
+            }
+        }
+    }
 
-Stream<T> streamObjects() {
+    Stream<T> streamObjects() {
         return objects.stream().filter(Objects::nonNull);
     }
 

@@ -1,9 +1,9 @@
 package io.bullpen.runtime.window.aggregate;
-import java.util.function.IntUnaryOperator;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +21,6 @@ final class IdSet {
 
     /** The IDs beyond the bitmap. */
     private @Nullable IntOpenHashSet sparseIds;
-
-
 
     void add(int id) {
         if (id >>> 6 < bitmap.length) {
@@ -46,13 +44,13 @@ final class IdSet {
     }
 
     void replaceIds(IntUnaryOperator mapping) {
-int[] ids = listIds();
-bitmap = LongArrays.EMPTY_ARRAY;
-sparseIds = null;
-Arrays.stream(ids).map(mapping).forEach(this::add);
-}
+        int[] ids = listIds();
+        bitmap = LongArrays.EMPTY_ARRAY;
+        sparseIds = null;
+        Arrays.stream(ids).map(mapping).forEach(this::add);
+    }
 
-int size() {
+    int size() {
         int count = countSparseIds();
         for (long bits : bitmap) {
             count += Long.bitCount(bits);

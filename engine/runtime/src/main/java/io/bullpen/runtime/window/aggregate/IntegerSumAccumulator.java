@@ -1,14 +1,12 @@
 package io.bullpen.runtime.window.aggregate;
-import io.bullpen.data.TypeKind;
-import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.Runs;
-import io.bullpen.runtime.expression.MagnitudeBounds;
+import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -21,14 +19,13 @@ import java.util.function.IntToLongFunction;
  * <p>The partial is {@code #sum + #carry * 2^128}. Only an argument beyond 64 bits has the second column.
  */
 final class IntegerSumAccumulator implements Accumulator {
-    
 
     private final Expression argument;
     private final GroupStore store;
     private final PresenceBit presence;
     private final int offset;
-private final WordUpdate narrowUpdate;
-private final WordUpdate wideUpdate;
+    private final WordUpdate narrowUpdate;
+    private final WordUpdate wideUpdate;
 
     /** The middle and top words of each group. Those beyond the end of the array are 0. */
     private long[] upperWords = {};
@@ -38,8 +35,9 @@ private final WordUpdate wideUpdate;
         this.store = store;
         presence = store.reservePresenceBit();
         offset = store.reserveWords(0);
-narrowUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
-wideUpdate = new WordUpdate(getClass(), "addWide", offset, presence, Operand.HIGH_WORD, Operand.FIRST_WORD, Operand.GROUP);
+        narrowUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
+        wideUpdate = new WordUpdate(
+                getClass(), "addWide", offset, presence, Operand.HIGH_WORD, Operand.FIRST_WORD, Operand.GROUP);
     }
 
     @Override
@@ -57,12 +55,18 @@ wideUpdate = new WordUpdate(getClass(), "addWide", offset, presence, Operand.HIG
         return List.of(argument);
     }
 
-@Override
-public void prepareBatch(Vector values) { if (values.isWide() || upperWords.length > 0) { reserveUpperWords(); } }
+    @Override
+    public void prepareBatch(Vector values) {
+        if (values.isWide() || upperWords.length > 0) {
+            reserveUpperWords();
+        }
+    }
 
-/** After one sum has exceeded a word, others probably will, and the branch of {@link #addWord} is unpredictable. */
-@Override
-public WordUpdate findWordUpdate(InputKind kind) { return upperWords.length > 0 && kind != InputKind.GROUPS ? wideUpdate : narrowUpdate; }
+    /** After one sum has exceeded a word, others probably will, and the branch of {@link #addWord} is unpredictable. */
+    @Override
+    public WordUpdate findWordUpdate(InputKind kind) {
+        return upperWords.length > 0 && kind != InputKind.GROUPS ? wideUpdate : narrowUpdate;
+    }
 
     void addWord(long[] state, int index, long word, int group) {
         long previous = state[index];
@@ -73,38 +77,43 @@ public WordUpdate findWordUpdate(InputKind kind) { return upperWords.length > 0 
         }
     }
 
+    void addWide(long[] state, int index, long high, long low, int group) {
+        long previous = state[index];
+        long sum = previous + low;
+        state[index] = sum;
+        // The value's low word is unsigned, so this is 1 exactly if sum < previous.
+        long carry = ((~previous & low) | ((~previous | low) & sum)) >>> 63;
+        long previousMiddle = upperWords[2 * group];
+        long middle = previousMiddle + high + carry;
+        upperWords[2 * group] = middle;
+        if (((previousMiddle ^ middle) & (high ^ middle)) < 0) {
+            upperWords[2 * group + 1] += high < 0 ? -1 : 1;
+        }
+    }
 
+    @Override
+    public void addPartials(Vector[] partials, GroupedRows batch) {
+        if (partials.length > 1) {
+            long[] carries = partials[1].getWords();
+            for (int i = 0; i < batch.size(); i++) {
+                if (carries[batch.rows()[i]] != 0) {
+                    reserveUpperWords();
+                    upperWords[2 * batch.groups()[i] + 1] += carries[batch.rows()[i]];
+                }
+            }
+        }
+    }
 
-void addWide(long[] state, int index, long high, long low, int group) {
-long previous = state[index];
-long sum = previous + low;
-state[index] = sum;
-// The value's low word is unsigned, so this is 1 exactly if sum < previous.
-long carry = ((~previous & low) | ((~previous | low) & sum)) >>> 63;
-long previousMiddle = upperWords[2 * group];
-long middle = previousMiddle + high + carry;
-upperWords[2 * group] = middle;
-if (((previousMiddle ^ middle) & (high ^ middle)) < 0) { upperWords[2 * group + 1] += high < 0 ? -1 : 1; }
-}
-
-@Override
-public void addPartials(Vector[] partials, GroupedRows batch) {
-if (partials.length > 1) {
-long[] carries = partials[1].getWords();
-for (int i = 0; i < batch.size(); i++) {
-if (carries[batch.rows()[i]] != 0) { reserveUpperWords(); upperWords[2 * batch.groups()[i] + 1] += carries[batch.rows()[i]]; }
-}}}
-
-@Override
-public void addGroups(GroupedRows batch) {
-if (upperWords.length > 0) {
-reserveUpperWords();
-for (int i = 0; i < batch.size(); i++) {
-addToMiddle(batch.groups()[i], upperWords[2 * batch.rows()[i]]);
-upperWords[2 * batch.groups()[i] + 1] += upperWords[2 * batch.rows()[i] + 1];
-}}}
-
-
+    @Override
+    public void addGroups(GroupedRows batch) {
+        if (upperWords.length > 0) {
+            reserveUpperWords();
+            for (int i = 0; i < batch.size(); i++) {
+                addToMiddle(batch.groups()[i], upperWords[2 * batch.rows()[i]]);
+                upperWords[2 * batch.groups()[i] + 1] += upperWords[2 * batch.rows()[i] + 1];
+            }
+        }
+    }
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
@@ -123,14 +132,18 @@ upperWords[2 * batch.groups()[i] + 1] += upperWords[2 * batch.rows()[i] + 1];
     }
 
     /** Writes each group's sum. One that fits a word needs no range check in a BIGINT or a wide decimal. */
-void writeSums(int[] groups, int rowCount, Vector target) {
-SqlType type = target.getType();
-if (upperWords.length == 0 && type.scale() == argument.type().scale() && (type.kind() == TypeKind.BIGINT || StoredValue.canBeWide(type))) {
-store.gatherOptionalWords(presence, offset, groups, rowCount, target);
-} else { writeQuotients(groups, rowCount, _ -> 1, target); }
-}
+    void writeSums(int[] groups, int rowCount, Vector target) {
+        SqlType type = target.getType();
+        if (upperWords.length == 0
+                && type.scale() == argument.type().scale()
+                && (type.kind() == TypeKind.BIGINT || StoredValue.canBeWide(type))) {
+            store.gatherOptionalWords(presence, offset, groups, rowCount, target);
+        } else {
+            writeQuotients(groups, rowCount, _ -> 1, target);
+        }
+    }
 
-/** Writes each group's sum divided by its divisor, rounded half up to the type of {@code target}. */
+    /** Writes each group's sum divided by its divisor, rounded half up to the type of {@code target}. */
     void writeQuotients(int[] groups, int rowCount, IntToLongFunction divisors, Vector target) {
         int scale = argument.type().scale();
         for (int row = 0; row < rowCount; row++) {
@@ -159,8 +172,6 @@ store.gatherOptionalWords(presence, offset, groups, rowCount, target);
     public long getRetainedBytes() {
         return (long) upperWords.length * Long.BYTES;
     }
-
-
 
     private void addToMiddle(int group, long addend) {
         int index = 2 * group;
@@ -196,6 +207,4 @@ store.gatherOptionalWords(presence, offset, groups, rowCount, target);
         long sum = left + right;
         return ((left ^ sum) & (right ^ sum)) < 0;
     }
-
-
 }

@@ -17,15 +17,20 @@ final class MomentsAccumulator extends ObjectAccumulator<ExactMoments> {
         scale = argument.type().scale();
     }
 
-@Override
-public void addValues(Vector[] inputs, GroupedRows batch) {
-for (int i = 0; i < batch.size(); i++) {
-int row = batch.rows()[i];
-if (inputs[0].getMark(row) == Vector.PRESENT) { objects.getOrCreateObject(batch.groups()[i]).addValue(inputs[0], row, 1); }
-}}
+    @Override
+    public void addValues(Vector[] inputs, GroupedRows batch) {
+        for (int i = 0; i < batch.size(); i++) {
+            int row = batch.rows()[i];
+            if (inputs[0].getMark(row) == Vector.PRESENT) {
+                objects.getOrCreateObject(batch.groups()[i]).addValue(inputs[0], row, 1);
+            }
+        }
+    }
 
-@Override
-void addObject(ExactMoments target, ExactMoments source) { target.add(source); }
+    @Override
+    void addObject(ExactMoments target, ExactMoments source) {
+        target.add(source);
+    }
 
     @Override
     void serializeObject(ExactMoments moments, ByteWriter target) {

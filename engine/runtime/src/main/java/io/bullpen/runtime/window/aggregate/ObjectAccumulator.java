@@ -9,7 +9,6 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** An aggregate with one object per group. Its partial is that object's bytes, as an entry of a string dictionary. */
 abstract class ObjectAccumulator<T> implements Accumulator {
@@ -25,7 +24,7 @@ abstract class ObjectAccumulator<T> implements Accumulator {
 
     abstract void addObject(T target, T source);
 
-abstract void serializeObject(T object, ByteWriter target);
+    abstract void serializeObject(T object, ByteWriter target);
 
     abstract void addSerialized(T object, ByteReader source);
 
@@ -39,26 +38,30 @@ abstract void serializeObject(T object, ByteWriter target);
         return List.of(argument);
     }
 
-@Override
-public final void addPartials(Vector[] partials, GroupedRows batch) {
-Vector states = partials[0];
-StringDictionary dictionary = states.getDictionary();
-for (int i = 0; i < batch.size(); i++) {
-int row = batch.rows()[i];
-if (states.getMark(row) == Vector.PRESENT) {
-int code = (int) states.getWords()[row];
-ByteSlice bytes = new ByteSlice(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
-addSerialized(objects.getOrCreateObject(batch.groups()[i]), new ByteReader(bytes));
-}}}
+    @Override
+    public final void addPartials(Vector[] partials, GroupedRows batch) {
+        Vector states = partials[0];
+        StringDictionary dictionary = states.getDictionary();
+        for (int i = 0; i < batch.size(); i++) {
+            int row = batch.rows()[i];
+            if (states.getMark(row) == Vector.PRESENT) {
+                int code = (int) states.getWords()[row];
+                ByteSlice bytes =
+                        new ByteSlice(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
+                addSerialized(objects.getOrCreateObject(batch.groups()[i]), new ByteReader(bytes));
+            }
+        }
+    }
 
-@Override
-public final void addGroups(GroupedRows batch) {
-for (int i = 0; !objects.isEmpty() && i < batch.size(); i++) {
-T source = objects.findObject(batch.rows()[i]);
-if (source != null) { addObject(objects.getOrCreateObject(batch.groups()[i]), source); }
-}}
-
-
+    @Override
+    public final void addGroups(GroupedRows batch) {
+        for (int i = 0; !objects.isEmpty() && i < batch.size(); i++) {
+            T source = objects.findObject(batch.rows()[i]);
+            if (source != null) {
+                addObject(objects.getOrCreateObject(batch.groups()[i]), source);
+            }
+        }
+    }
 
     @Override
     public final void writePartials(int[] groups, int rowCount, Vector[] partials) {

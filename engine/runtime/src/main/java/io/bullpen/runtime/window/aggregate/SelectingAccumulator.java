@@ -1,11 +1,11 @@
 package io.bullpen.runtime.window.aggregate;
-import java.util.EnumMap;
-import java.util.Map;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregate whose result is one of its input values. */
@@ -14,7 +14,7 @@ abstract class SelectingAccumulator implements Accumulator {
     final GroupStore store;
     final PresenceBit presence;
     final StoredValue value;
-private final Map<InputKind, WordUpdate> updates = new EnumMap<>(InputKind.class);
+    private final Map<InputKind, WordUpdate> updates = new EnumMap<>(InputKind.class);
 
     SelectingAccumulator(Expression argument, GroupStore store, long initialWord) {
         this.argument = argument;
@@ -39,31 +39,41 @@ private final Map<InputKind, WordUpdate> updates = new EnumMap<>(InputKind.class
         return List.of(argument);
     }
 
-@Override
-public final void prepareBatch(Vector values) { if (values.isWide()) { value.reserveHighWords(); } }
+    @Override
+    public final void prepareBatch(Vector values) {
+        if (values.isWide()) {
+            value.reserveHighWords();
+        }
+    }
 
-@Override
-public final @Nullable WordUpdate findWordUpdate(InputKind kind) { return value.isSingleWord() ? updates.computeIfAbsent(kind, this::createWordUpdate) : null; }
+    @Override
+    public final @Nullable WordUpdate findWordUpdate(InputKind kind) {
+        return value.isSingleWord() ? updates.computeIfAbsent(kind, this::createWordUpdate) : null;
+    }
 
-@Override
-public final void addValues(Vector[] inputs, GroupedRows batch) {
-if (value.isSingleWord()) { return; }
-for (int i = 0; i < batch.size(); i++) {
-int row = batch.rows()[i];
-int group = batch.groups()[i];
-if (inputs[0].getMark(row) == Vector.PRESENT && selectRow(inputs, row, group)) {
-store.setPresent(presence, group);
-value.storeValue(group, inputs[0], row);
-}}}
+    @Override
+    public final void addValues(Vector[] inputs, GroupedRows batch) {
+        if (value.isSingleWord()) {
+            return;
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            int row = batch.rows()[i];
+            int group = batch.groups()[i];
+            if (inputs[0].getMark(row) == Vector.PRESENT && selectRow(inputs, row, group)) {
+                store.setPresent(presence, group);
+                value.storeValue(group, inputs[0], row);
+            }
+        }
+    }
 
-@Override
-public final void addGroups(GroupedRows batch) {
-if (value.isSingleWord()) { return; }
-Vector[] partials = new SharedAccumulator(this).computePartials(batch.rows(), batch.size());
-addValues(partials, GroupedRows.ofAllRows(batch.groups(), batch.size()));
-}
-
-
+    @Override
+    public final void addGroups(GroupedRows batch) {
+        if (value.isSingleWord()) {
+            return;
+        }
+        Vector[] partials = new SharedAccumulator(this).computePartials(batch.rows(), batch.size());
+        addValues(partials, GroupedRows.ofAllRows(batch.groups(), batch.size()));
+    }
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {

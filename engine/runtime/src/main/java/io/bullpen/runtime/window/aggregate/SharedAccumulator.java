@@ -5,7 +5,6 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.Runs;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,7 +41,7 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
         return switch (kind) {
             case VALUES -> accumulator.getInputs();
             case PARTIALS -> List.copyOf(getPartialColumns(callNames.getFirst()));
-case GROUPS -> List.of();
+            case GROUPS -> List.of();
         };
     }
 
@@ -54,12 +53,10 @@ case GROUPS -> List.of();
     }
 
     Vector[] computePartials(int[] groups, int rowCount) {
-        for (Vector partial : partials) { resetVector(partial, rowCount); }
+        for (Vector partial : partials) {
+            resetVector(partial, rowCount);
+        }
         accumulator.writePartials(groups, rowCount, partials);
         return partials;
     }
-
-
-
-
 }

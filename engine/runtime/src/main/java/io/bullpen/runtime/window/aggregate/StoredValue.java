@@ -1,5 +1,4 @@
 package io.bullpen.runtime.window.aggregate;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
@@ -7,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -19,22 +19,22 @@ final class StoredValue {
     private static final long MIN_COMPACTION_BYTES = 1 << 14;
 
     private final TypeKind kind;
-    
+
     private final GroupStore store;
     private final int offset;
-    
-/** Each group's high word XOR the sign extension of its word. Those beyond the end of the array are 0. */
-private long[] highBits = {};
 
-private ByteWriter strings = new ByteWriter(0);
+    /** Each group's high word XOR the sign extension of its word. Those beyond the end of the array are 0. */
+    private long[] highBits = {};
+
+    private ByteWriter strings = new ByteWriter(0);
     private long compactionBytes = MIN_COMPACTION_BYTES;
 
-/** Reserves the next word of each group for the value. */
-StoredValue(SqlType type, GroupStore store, long initialWord) {
-this.store = store;
-kind = type.kind();
-offset = store.reserveWords(kind == TypeKind.VARCHAR ? 0 : initialWord);
-}
+    /** Reserves the next word of each group for the value. */
+    StoredValue(SqlType type, GroupStore store, long initialWord) {
+        this.store = store;
+        kind = type.kind();
+        offset = store.reserveWords(kind == TypeKind.VARCHAR ? 0 : initialWord);
+    }
 
     static boolean canBeWide(SqlType type) {
         return type.kind() == TypeKind.DECIMAL && type.precision() > Decimals.MAX_WORD_DIGITS;
@@ -42,10 +42,13 @@ offset = store.reserveWords(kind == TypeKind.VARCHAR ? 0 : initialWord);
 
     /** Returns true if the word at {@link #getOffset} is the whole value, so that a caller may access it directly. */
     boolean isSingleWord() {
-        return highBits.length == 0 && kind != TypeKind.VARCHAR; }
+        return highBits.length == 0 && kind != TypeKind.VARCHAR;
+    }
 
-/** Makes {@link #isSingleWord} false from now on. */
-void reserveHighWords() { highBits = LongArrays.grow(highBits, store.getPeakGroupCount()); }
+    /** Makes {@link #isSingleWord} false from now on. */
+    void reserveHighWords() {
+        highBits = LongArrays.grow(highBits, store.getPeakGroupCount());
+    }
 
     int getOffset() {
         return offset;
@@ -64,7 +67,7 @@ void reserveHighWords() { highBits = LongArrays.grow(highBits, store.getPeakGrou
         }
         store.setWord(group, offset, word);
         reserveHighWords();
-highBits[group] = source.getHighWord(row) ^ (word >> 63);
+        highBits[group] = source.getHighWord(row) ^ (word >> 63);
     }
 
     /** Writes the value of {@code groups[i]} to row i of {@code target}, or NULL if it lacks {@code presence}. */
@@ -78,7 +81,8 @@ highBits[group] = source.getHighWord(row) ^ (word >> 63);
             if (target.getMark(row) != Vector.PRESENT) {
                 continue;
             }
-            if (kind == TypeKind.DECIMAL) { target.setWide(row, getHighWord(groups[row]), words[row]);
+            if (kind == TypeKind.DECIMAL) {
+                target.setWide(row, getHighWord(groups[row]), words[row]);
             } else {
                 words[row] =
                         target.getDictionary().intern(strings.getArray(), getStart(words[row]), getLength(words[row]));
@@ -109,9 +113,11 @@ highBits[group] = source.getHighWord(row) ^ (word >> 63);
         return strings.getArray().length + (long) highBits.length * Long.BYTES;
     }
 
-    private long getHighWord(int group) { return (store.getWord(group, offset) >> 63) ^ (group < highBits.length ? highBits[group] : 0); }
+    private long getHighWord(int group) {
+        return (store.getWord(group, offset) >> 63) ^ (group < highBits.length ? highBits[group] : 0);
+    }
 
-private void storeString(int group, byte[] source, int start, int length) {
+    private void storeString(int group, byte[] source, int start, int length) {
         store.setWord(group, offset, length == 0 ? 0 : ((long) strings.getLength() << Integer.SIZE) | length);
         strings.writeBytes(source, start, length);
     }

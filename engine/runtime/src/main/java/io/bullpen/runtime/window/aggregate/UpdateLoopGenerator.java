@@ -108,30 +108,40 @@ final class UpdateLoopGenerator {
         if (presence != null) {
             presenceSlotsByOffset.computeIfAbsent(presence.offset(), _ -> code.allocateLocal(TypeKind.LONG));
         }
-        code.aload(ACCUMULATORS_SLOT).loadConstant(callIndex).aaload().checkcast(describeClass(call.update().owner()));
+        code.aload(ACCUMULATORS_SLOT)
+                .loadConstant(callIndex)
+                .aaload()
+                .checkcast(describeClass(call.update().owner()));
         return storeReference();
     }
 
     private void emitRow(int[] accumulatorSlots) {
         code.aload(ROWS_SLOT).iload(indexSlot).iaload();
-        code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1).imul().istore(sourceSlot);
+        code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1)
+                .imul()
+                .istore(sourceSlot);
         code.aload(GROUPS_SLOT).iload(indexSlot).iaload().istore(groupSlot);
         code.iload(groupSlot).loadConstant(shape.stride()).imul().istore(startSlot);
-        presenceSlotsByOffset.forEach((offset, slot) -> loadStateAndIndex(startSlot, offset).laload().lstore(slot));
+        presenceSlotsByOffset.forEach(
+                (offset, slot) -> loadStateAndIndex(startSlot, offset).laload().lstore(slot));
         for (int i = 0; i < accumulatorSlots.length; i++) {
             Label afterCall = code.newLabel();
             emitGuard(shape.calls().get(i), afterCall);
             emitCall(shape.calls().get(i), accumulatorSlots[i]);
             code.labelBinding(afterCall);
         }
-        presenceSlotsByOffset.forEach((offset, slot) -> loadStateAndIndex(startSlot, offset).lload(slot).lastore());
+        presenceSlotsByOffset.forEach((offset, slot) ->
+                loadStateAndIndex(startSlot, offset).lload(slot).lastore());
     }
 
     /** Jumps to {@code afterCall} if the source has no value for {@code call}. */
     private void emitGuard(UpdateCall call, Label afterCall) {
         PresenceBit presence = call.update().presence();
         if (call.marked()) {
-            code.aload(getInputSlots(call, 0).marks()).iload(sourceSlot).baload().ifne(afterCall);
+            code.aload(getInputSlots(call, 0).marks())
+                    .iload(sourceSlot)
+                    .baload()
+                    .ifne(afterCall);
         } else if (shape.kind() == InputKind.GROUPS && presence != null) {
             loadStateAndIndex(sourceSlot, presence.offset()).laload();
             code.loadConstant(presence.mask()).land().lconst_0().lcmp().ifeq(afterCall);
@@ -163,7 +173,10 @@ final class UpdateLoopGenerator {
             case HIGH_WORD -> {
                 loadSourceWord(call, 0);
                 code.loadConstant(Long.SIZE - 1).lshr();
-                code.aload(getInputSlots(call, 0).highBits()).iload(sourceSlot).laload().lxor();
+                code.aload(getInputSlots(call, 0).highBits())
+                        .iload(sourceSlot)
+                        .laload()
+                        .lxor();
             }
             case ABSENCE_MASK -> {
                 PresenceBit presence = Objects.requireNonNull(call.update().presence());
