@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 
 /** A subset of a batch. Row r is bit r % 64 of word r / 64, and the last word has no bit beyond the batch. */
 public final class RowMask {
+    private static final long[] FALSE_VALUES = new long[Long.SIZE];
     private static final int[] ALL_ROWS =
             IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
@@ -43,7 +44,10 @@ public final class RowMask {
         byte[] marks = conditions.hasMarks() ? conditions.useMarks() : null;
         int row = 0;
         for (; row + Long.SIZE <= rowCount; row += Long.SIZE) {
-            words[row / Long.SIZE] = packLowBits(values, row) & (marks == null ? -1 : ~packMarks(marks, row));
+            // Most words of an alert are empty, which one vectorized comparison shows.
+            boolean empty = Arrays.equals(values, row, row + Long.SIZE, FALSE_VALUES, 0, Long.SIZE);
+            words[row / Long.SIZE] =
+                    empty ? 0 : packLowBits(values, row) & (marks == null ? -1 : ~packMarks(marks, row));
         }
         if (row < rowCount) {
             long bits = 0;

@@ -3,6 +3,7 @@ package io.bullpen.runtime.expression;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.RowMask;
+import io.bullpen.runtime.Runs;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
@@ -78,11 +79,25 @@ abstract sealed class PredicateGroup permits StringPredicates, ThresholdPredicat
      * above {@code bitCount}, so only that many of them are results.
      */
     private static void transposeBits(long[] words, int bitCount) {
-        long lowBits = 0xFFFF_FFFFL;
-        for (int width = Long.SIZE / 2; width > 0; width /= 2, lowBits ^= lowBits << width) {
-            int pairCount = Math.ceilDiv(bitCount, 2 * width) * width;
-            for (int pair = 0; pair < pairCount; pair++) {
-                int index = pair + (pair & -width);
+        if (Runs.findRunEnd(words, 0, Long.SIZE) == Long.SIZE) {
+            long signature = words[0];
+            for (int index = 0; index < bitCount; index++) {
+                words[index] = -((signature >>> index) & 1);
+            }
+            return;
+        }
+        swapBlocks(words, bitCount, 32, 0x0000_0000_FFFF_FFFFL);
+        swapBlocks(words, bitCount, 16, 0x0000_FFFF_0000_FFFFL);
+        swapBlocks(words, bitCount, 8, 0x00FF_00FF_00FF_00FFL);
+        swapBlocks(words, bitCount, 4, 0x0F0F_0F0F_0F0F_0F0FL);
+        swapBlocks(words, bitCount, 2, 0x3333_3333_3333_3333L);
+        swapBlocks(words, bitCount, 1, 0x5555_5555_5555_5555L);
+    }
+
+    private static void swapBlocks(long[] words, int bitCount, int width, long lowBits) {
+        for (int start = 0; start < bitCount; start += 2 * width) {
+            for (int offset = 0; offset < width; offset++) {
+                int index = start + offset;
                 long difference = ((words[index] >>> width) ^ words[index + width]) & lowBits;
                 words[index] ^= difference << width;
                 words[index + width] ^= difference;
