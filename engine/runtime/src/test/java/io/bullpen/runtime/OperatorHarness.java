@@ -8,10 +8,12 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -22,16 +24,19 @@ import java.util.stream.IntStream;
 public final class OperatorHarness<T extends Operator> {
     private final RandomGenerator random;
     private final Map<ColumnReference, Vector> inputs = new LinkedHashMap<>();
+    private final List<ColumnReference> outputColumns;
     private final List<ColumnReader> outputs = new ArrayList<>();
     private final List<List<Object>> outputRows = new ArrayList<>();
     private final ExpressionScope scope = new ExpressionScope(this::bindInput);
     private final T operator;
+    private Predicate<Object> rowFilter;
 
     public OperatorHarness(
             RandomGenerator random,
             BiFunction<InputBinder, BatchConsumer, T> factory,
             List<ColumnReference> outputColumns) {
         this.random = random;
+        this.outputColumns = outputColumns;
         operator = factory.apply(scope, this::collectOutput);
         outputColumns.forEach(column -> outputs.add(operator.bindOutput(column)));
         scope.addConsumer(operator);
@@ -39,6 +44,11 @@ public final class OperatorHarness<T extends Operator> {
 
     public T getOperator() {
         return operator;
+    }
+
+    /** Gathers only the output rows whose first column satisfies {@code filter}, as a filter does. Null reads all rows. */
+    public void setRowFilter(Predicate<Object> filter) {
+        rowFilter = filter;
     }
 
     public void feedRows(List<Map<String, Object>> rows) {
@@ -79,9 +89,37 @@ public final class OperatorHarness<T extends Operator> {
 
     private void collectOutput(int rowCount) {
         assertThat(rowCount).isBetween(1, Vector.BATCH_CAPACITY);
+        if (rowFilter != null) {
+            gatherOutput(rowCount);
+            return;
+        }
         IntStream.range(0, rowCount)
                 .forEach(row -> outputRows.add(outputs.stream()
                         .map(reader -> reader.read().getObject(row))
                         .toList()));
+    }
+
+    /** Gathers in several calls, between which it sometimes reads a whole column. */
+    private void gatherOutput(int rowCount) {
+        int[] rows = IntStream.range(0, rowCount)
+                .filter(row -> rowFilter.test(outputs.getFirst().read().getObject(row)))
+                .toArray();
+        for (int start = 0; start < rows.length; ) {
+            int[] part = Arrays.copyOfRange(rows, start, random.nextInt(start, rows.length) + 1);
+            List<Vector> columns = outputColumns.stream()
+                    .map(column -> new Vector(column.type()))
+                    .toList();
+            for (int i = 0; i < columns.size(); i++) {
+                if (random.nextInt(20) == 0) {
+                    outputs.get(i).read();
+                }
+                outputs.get(i).gatherRows(part, part.length, columns.get(i));
+            }
+            IntStream.range(0, part.length)
+                    .forEach(row -> outputRows.add(columns.stream()
+                            .map(column -> column.getObject(row))
+                            .toList()));
+            start += part.length;
+        }
     }
 }

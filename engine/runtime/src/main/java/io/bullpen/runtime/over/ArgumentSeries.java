@@ -2,20 +2,34 @@ package io.bullpen.runtime.over;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
-import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.over.accumulator.FrameAccumulator;
+import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.runtime.over.frame.CallStart;
+import io.bullpen.runtime.over.frame.FrameBounds;
+import io.bullpen.runtime.over.frame.Frames;
+import io.bullpen.runtime.over.frame.TimeRange;
+import io.bullpen.runtime.over.frame.TimeRanges;
+import io.bullpen.runtime.over.function.AccumulatorTable;
+import io.bullpen.runtime.over.function.FrameColumn;
+import io.bullpen.runtime.over.function.LastPeerColumn;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.HistoryCodec;
+import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.key.KeyChanges;
+import io.bullpen.runtime.over.key.OperatorKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -30,39 +44,40 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArgumentSeries {
     private static final long MIN_COMPACTION_BYTES = 1 << 20;
+    /** More calls keep their sums apart from the key records, because some of them probably track few keys. */
+    private static final int MAX_CALLS_IN_RECORD = 2;
 
     private final List<PhysicalOperator.StartedCall> calls;
-    private final @Nullable ColumnReader input;
-    private final KeyRuns runs;
-    private final TimeRanges times;
+    private final BlockInput input;
+    private final OperatorKeys keys;
+    private final @Nullable TimeRanges times;
     private final ArgumentValues values;
     private final HistoryCodec codec;
     private final int longestFrameRows;
-    private final TimeRanges.@Nullable Range longestRange;
+    private final @Nullable TimeRange longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
     private final List<FrameColumn> columns = new ArrayList<>();
+    private final List<ColumnReader> results = new ArrayList<>();
     private long compactionBytes = MIN_COMPACTION_BYTES;
 
     private record Computation(AggregateFunction function, Frame frame) {}
 
-    /** Takes {@code calls} in order of their start. {@code input} is null for {@code COUNT(*)}. */
+    /** Takes {@code calls} in order of their start. {@code times} may be null if none has a RANGE frame. */
     ArgumentSeries(
-            List<PhysicalOperator.StartedCall> calls, @Nullable ColumnReader input, KeyRuns runs, TimeRanges times) {
+            List<PhysicalOperator.StartedCall> calls, BlockInput input, OperatorKeys keys, @Nullable TimeRanges times) {
         this.calls = calls;
         this.input = input;
-        this.runs = runs;
+        this.keys = keys;
         this.times = times;
         longestFrameRows =
                 Math.toIntExact(findMaxPreceding(calls, Frame.Unit.ROWS).orElse(-1) + 1);
         OptionalLong rangeNanos = findMaxPreceding(calls, Frame.Unit.RANGE);
-        longestRange = rangeNanos.isPresent() ? times.getOrCreateRange(rangeNanos.getAsLong()) : null;
+        longestRange = rangeNanos.isPresent() ? getRange(rangeNanos.getAsLong()) : null;
         Expression argument = calls.getFirst().call().aggregate().argument();
-        values = new ArgumentValues(
-                argument == null ? SqlType.BIGINT : argument.type(),
-                runs,
-                longestRange == null ? longestFrameRows : RowHistory.UNLIMITED);
-        codec = new HistoryCodec(runs, values.history, values.createVector(values.type));
+        values =
+                new ArgumentValues(argument, input, keys, new RowHistory(keys, longestFrameRows, longestRange != null));
+        codec = new HistoryCodec(values);
         createColumns();
     }
 
@@ -70,36 +85,24 @@ final class ArgumentSeries {
         return calls.stream().map(started -> started.call().aggregate().name()).toList();
     }
 
-    Vector readColumn(int callIndex) {
-        return columns.get(callIndex).read();
+    ColumnReader getResults(int callIndex) {
+        return results.get(callIndex);
     }
 
     void beginBlock() {
-        values.beginBlock(input == null ? null : input.read());
-        int minVisibleCount = 0;
-        for (CallStart start : starts.sequencedValues().reversed()) {
-            minVisibleCount = start.beginBlock(values.history, minVisibleCount);
-        }
+        values.beginBlock();
         columns.forEach(FrameColumn::beginBlock);
     }
 
-    /** Replaces {@link #beginBlock} if no result will be read. */
-    void accumulateBlock() {
-        values.beginBlock(input == null ? null : input.read());
-        unboundedCalls.values().forEach(AccumulatorTable::accumulateBlock);
-    }
-
     void finishBlock() {
-        values.history.appendBlock();
-        for (int run = 0; longestRange != null && run < runs.runCount; run++) {
-            values.history.trimKey(runs.runKeyIds[run], Math.max(longestFrameRows, longestRange.countLastFrame(run)));
-        }
+        columns.forEach(FrameColumn::finishBlock);
+        values.finishBlock(longestRange != null ? longestRange.getLastSizes() : null);
     }
 
     void writeState(ByteWriter target, KeyChanges changes) {
         codec.writeRows(target, changes);
-        starts.forEach((name, start) -> NamedSections.writeSection(
-                target, List.of(name), () -> start.writeState(target, changes, values.history)));
+        starts.forEach((name, start) ->
+                NamedSections.writeSection(target, List.of(name), () -> start.writeState(target, changes)));
         unboundedCalls.forEach((name, table) ->
                 NamedSections.writeSection(target, List.of(name), () -> table.writeState(target, changes)));
     }
@@ -116,16 +119,16 @@ final class ArgumentSeries {
     /** Is {@link #writeState} for a series with the same calls, which needs neither names nor lengths of sections. */
     void writeUnnamedState(ByteWriter target, KeyChanges changes) {
         codec.writeRows(target, changes);
-        starts.forEach((_, start) -> start.writeState(target, changes, values.history));
+        starts.forEach((_, start) -> start.writeState(target, changes));
         unboundedCalls.forEach((_, table) -> table.writeState(target, changes));
     }
 
     /** Appends the {@link #writeUnnamedState} of a series that saw only later rows. */
     void appendState(ByteReader source, KeyChanges changes) {
         codec.appendRows(source, changes);
-        if (longestRange != null) {
+        if (times != null && longestRange != null) {
             for (int keyId : changes.keyIds()) {
-                values.history.trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
+                values.getHistory().trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
             }
         }
         starts.forEach((_, start) -> start.readState(source, changes));
@@ -134,23 +137,25 @@ final class ArgumentSeries {
     }
 
     void clearKey(int keyId) {
-        values.history.trimKey(keyId, 0);
+        values.getHistory().trimKey(keyId, 0);
         starts.values().forEach(start -> start.clearKey(keyId));
-        columns.forEach(column -> column.accumulators.removeKey(keyId));
+        columns.forEach(column -> column.clearKey(keyId));
     }
 
     /** Returns true if the dictionary has grown enough to amortize a {@link #createCompactCopy}. */
     boolean needsCompaction() {
-        return values.type.kind() == TypeKind.VARCHAR
-                && values.getDictionaryBytes() > compactionBytes + values.history.getRetainedBytes();
+        return values.getType().kind() == TypeKind.VARCHAR
+                && values.getDictionaryBytes()
+                        > compactionBytes + values.getHistory().getRetainedBytes();
     }
 
     /** Returns an equivalent series without the strings that have left every frame, which replaces this one. */
     ArgumentSeries createCompactCopy(KeyChanges allKeys) {
         ByteWriter state = new ByteWriter();
         writeState(state, allKeys);
-        values.history.releaseFields();
-        ArgumentSeries copy = new ArgumentSeries(calls, input, runs, times);
+        values.getHistory().releaseFields();
+        columns.forEach(FrameColumn::releaseFields);
+        ArgumentSeries copy = new ArgumentSeries(calls, input, keys, times);
         copy.readState(new ByteReader(state.toSlice()), allKeys);
         copy.compactionBytes += 2 * copy.values.getDictionaryBytes();
         return copy;
@@ -162,29 +167,46 @@ final class ArgumentSeries {
             byteCount += start.getRetainedBytes();
         }
         for (FrameColumn column : columns) {
-            byteCount += column.accumulators.getRetainedBytes();
+            byteCount += column.getRetainedBytes();
         }
         return byteCount;
     }
 
     private void createColumns() {
-        Supplier<FrameBounds.Buffers> buffers =
-                runs.borrower.bindBuffer(FrameBounds.Buffers.class, FrameBounds.Buffers::new);
-        PrefixAggregates aggregates = new PrefixAggregates(values);
+        Supplier<Frames> frameBuffer = keys.getBorrower().bindBuffer(Frames.class, Frames::new);
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
             OverCall call = started.call();
-            CallStart start = starts.computeIfAbsent("$start" + started.startNanos(), _ -> new CallStart(runs));
-            FrameBounds bounds = new FrameBounds(call.frame(), values, times, start, buffers);
-            Computation computation = new Computation(call.aggregate().function(), call.frame());
-            FrameColumn column = new FrameColumn(call, values, aggregates, bounds, earliestColumns.get(computation));
-            columns.add(column);
-            if (!bounds.isUnbounded()) {
-                earliestColumns.putIfAbsent(computation, column);
-            } else if (readsEarlierRows(call)) {
-                unboundedCalls.put(call.aggregate().name(), column.accumulators);
+            CallStart start = starts.computeIfAbsent("$start" + started.startNanos(), _ -> new CallStart(values));
+            if (readsEarlierRows(call)) {
+                Frame frame = call.frame();
+                boolean hasRange = frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED;
+                TimeRange range = hasRange ? getRange(frame.preceding()) : null;
+                results.add(
+                        addColumn(call, new FrameBounds(frame, range, values, start, frameBuffer), earliestColumns));
+            } else {
+                results.add(input.bind(Objects.requireNonNull(call.aggregate().argument())));
             }
         }
+    }
+
+    private ColumnReader addColumn(OverCall call, FrameBounds bounds, Map<Computation, FrameColumn> earliestColumns) {
+        Computation computation = new Computation(call.aggregate().function(), call.frame());
+        FrameColumn column = new FrameColumn(
+                call, values, bounds, calls.size() <= MAX_CALLS_IN_RECORD, earliestColumns.get(computation));
+        columns.add(column);
+        if (bounds.isUnbounded()) {
+            unboundedCalls.put(call.aggregate().name(), column.getAccumulators());
+        } else {
+            earliestColumns.putIfAbsent(computation, column);
+        }
+        return call.frame().unit() == Frame.Unit.RANGE
+                ? new LastPeerColumn(column, call.aggregate().type(), keys, Objects.requireNonNull(times))
+                : column;
+    }
+
+    private TimeRange getRange(long precedingNanos) {
+        return Objects.requireNonNull(times).getOrCreateRange(precedingNanos);
     }
 
     private static boolean readsEarlierRows(OverCall call) {

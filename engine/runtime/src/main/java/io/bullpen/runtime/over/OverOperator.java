@@ -10,7 +10,12 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.runtime.over.block.ForwardingColumn;
+import io.bullpen.runtime.over.block.PeerBuffer;
+import io.bullpen.runtime.over.block.RowRange;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +29,13 @@ public final class OverOperator implements StatefulOperator {
     private static final long KEYS_PER_LIVE_KEY = 4;
 
     private final PhysicalOperator.Over plan;
-    private final InputBinder binder;
+    private final BlockInput blocks;
     private final BatchConsumer consumer;
 
     /** Null unless there is a RANGE frame. */
-    private final @Nullable StepBuffer stepBuffer;
+    private final @Nullable PeerBuffer peerBuffer;
+    /** Divides a block of peers into batches. */
+    private final RowRange outputRows;
 
     private OverState state;
     private long evictionKeyCount;
@@ -36,19 +43,20 @@ public final class OverOperator implements StatefulOperator {
     public OverOperator(PhysicalOperator.Over plan, InputBinder input, BatchConsumer consumer) {
         this.plan = plan;
         this.consumer = consumer;
+        outputRows = new RowRange(input.getPool());
         evictionKeyCount = plan.calls().stream()
                         .map(started -> started.call().frame())
                         .allMatch(frame -> frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED)
                 ? MIN_EVICTION_KEY_COUNT
                 : Long.MAX_VALUE;
-        stepBuffer = OverState.hasRangeFrame(plan) ? new StepBuffer(input) : null;
-        binder = stepBuffer != null ? stepBuffer : input;
-        state = new OverState(plan, binder);
+        peerBuffer = OverState.hasRangeFrame(plan) ? new PeerBuffer(input, plan.keys(), this::processBlock) : null;
+        blocks = peerBuffer != null ? peerBuffer : BlockInput.ofBatches(input);
+        state = new OverState(plan, blocks);
     }
 
     /** Returns true if each input batch is passed on, with the same rows, before {@link #acceptBatch} returns. */
     public boolean preservesBatches() {
-        return stepBuffer == null;
+        return peerBuffer == null;
     }
 
     OverState getState() {
@@ -58,41 +66,33 @@ public final class OverOperator implements StatefulOperator {
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
         ColumnReader blockColumn = bindBlockColumn(column);
-        return stepBuffer == null ? blockColumn : stepBuffer.sliceColumn(blockColumn, column.type());
+        return peerBuffer == null ? blockColumn : outputRows.sliceColumn(blockColumn, column.type());
     }
 
-    /** Frees the keys whose rows have left all frames. Waiting for many new keys amortizes the copy. */
     @Override
     public void beginStep(Step step) {
-        if (state.runs.keys.size() < evictionKeyCount) {
-            return;
-        }
-        int[] liveKeyIds = state.times.listLiveKeys();
-        OverState compact = new OverState(plan, binder);
-        compact.copyStates(state, liveKeyIds);
-        state = compact;
-        evictionKeyCount = Math.max(MIN_EVICTION_KEY_COUNT, KEYS_PER_LIVE_KEY * liveKeyIds.length);
+        state.keys.beginStep(step);
     }
 
     @Override
     public void acceptBatch(int rowCount) {
-        if (stepBuffer != null) {
-            stepBuffer.acceptBatch(rowCount);
+        if (peerBuffer != null) {
+            peerBuffer.acceptBatch(rowCount);
         } else {
-            state.beginBlock(rowCount);
-            consumer.acceptBatch(rowCount);
-            state.finishBlock();
+            processBlock(rowCount);
         }
     }
 
     @Override
     public void finishStep(Step step) {
-        if (stepBuffer != null && stepBuffer.getRowCount() > 0) {
-            state.beginBlock(stepBuffer.getRowCount());
-            stepBuffer.emitBatches(consumer);
-            state.finishBlock();
+        if (peerBuffer != null) {
+            peerBuffer.flushRows();
         }
         state.compactDictionaries();
+        state.keys.finishStep();
+        if (state.keys.size() >= evictionKeyCount) {
+            evictExpiredKeys();
+        }
     }
 
     @Override
@@ -111,34 +111,63 @@ public final class OverOperator implements StatefulOperator {
     }
 
     @Override
-    public KeyList listKeys() {
-        return state.snapshots.listKeys();
-    }
-
-    @Override
-    public boolean holdsRows() {
-        return stepBuffer != null && stepBuffer.getRowCount() > 0;
-    }
-
-    @Override
     public long getRetainedBytes() {
         return state.getRetainedBytes();
     }
 
     @Override
     public long getOwnedBytes() {
-        return state.getRetainedBytes() + (stepBuffer == null ? 0 : stepBuffer.getRetainedBytes());
+        return state.getRetainedBytes() + (peerBuffer == null ? 0 : peerBuffer.getRetainedBytes());
+    }
+
+    @Override
+    public KeyList listKeys() {
+        return state.snapshots.listKeys();
+    }
+
+    @Override
+    public boolean holdsRows() {
+        return peerBuffer != null && peerBuffer.holdsRows();
+    }
+
+    private void processBlock(int rowCount) {
+        state.beginBlock(rowCount);
+        outputRows.emitRows(0, rowCount, consumer);
+        state.finishBlock();
+    }
+
+    /** Frees the keys whose rows have left all frames. Waiting for many new keys amortizes the copy. */
+    private void evictExpiredKeys() {
+        int[] liveKeyIds = Objects.requireNonNull(state.times).listLiveKeys();
+        OverState compact = new OverState(plan, blocks);
+        compact.copyStates(state, liveKeyIds);
+        state = compact;
+        evictionKeyCount = Math.max(MIN_EVICTION_KEY_COUNT, KEYS_PER_LIVE_KEY * liveKeyIds.length);
     }
 
     private ColumnReader bindBlockColumn(ColumnReference column) {
-        for (int i = 0; i < state.allSeries.size(); i++) {
-            int seriesIndex = i;
-            int callIndex = state.allSeries.get(i).listCallNames().indexOf(column.name());
+        for (int seriesIndex = 0; seriesIndex < state.allSeries.size(); seriesIndex++) {
+            int callIndex = state.allSeries.get(seriesIndex).listCallNames().indexOf(column.name());
             if (callIndex >= 0) {
-                // Compaction replaces a series, so the reader holds its index.
-                return () -> state.allSeries.get(seriesIndex).readColumn(callIndex);
+                return new CallReader(seriesIndex, callIndex);
             }
         }
-        return binder.bind(column);
+        return blocks.bind(column);
+    }
+
+    /** Refers to a call by its indexes, because eviction and compaction replace its series. */
+    private final class CallReader extends ForwardingColumn {
+        private final int seriesIndex;
+        private final int callIndex;
+
+        CallReader(int seriesIndex, int callIndex) {
+            this.seriesIndex = seriesIndex;
+            this.callIndex = callIndex;
+        }
+
+        @Override
+        protected ColumnReader getDelegate() {
+            return state.allSeries.get(seriesIndex).getResults(callIndex);
+        }
     }
 }

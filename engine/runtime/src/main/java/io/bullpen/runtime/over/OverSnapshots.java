@@ -6,12 +6,15 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.over.frame.TimeRanges;
+import io.bullpen.runtime.over.key.KeyChanges;
+import io.bullpen.runtime.over.key.OperatorKeys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and restores the state of an {@link OverOperator}. A snapshot is a delta from the empty state.
@@ -26,14 +29,14 @@ import java.util.stream.IntStream;
 final class OverSnapshots {
     private static final List<String> TIME_SECTION = List.of(PhysicalOperator.TIME.name());
 
-    private final KeyRuns runs;
-    private final TimeRanges times;
+    private final OperatorKeys keys;
+    private final @Nullable TimeRanges times;
     private final List<ArgumentSeries> allSeries;
     private long[] writtenRowCounts = {};
     private int writtenKeyCount;
 
-    OverSnapshots(KeyRuns runs, TimeRanges times, List<ArgumentSeries> allSeries) {
-        this.runs = runs;
+    OverSnapshots(OperatorKeys keys, @Nullable TimeRanges times, List<ArgumentSeries> allSeries) {
+        this.keys = keys;
         this.times = times;
         this.allSeries = allSeries;
     }
@@ -45,8 +48,8 @@ final class OverSnapshots {
 
     void writeDelta(ByteWriter target) {
         KeyChanges changes = listChanges(writtenKeyCount == 0);
-        int[] newKeyIds = IntStream.range(writtenKeyCount, runs.keys.size()).toArray();
-        writtenKeyCount = runs.keys.size();
+        int[] newKeyIds = IntStream.range(writtenKeyCount, keys.size()).toArray();
+        writtenKeyCount = keys.size();
         writeKeys(target, newKeyIds, changes.keyIds(), changes);
         writeSections(target, changes);
     }
@@ -61,14 +64,14 @@ final class OverSnapshots {
 
             @Override
             public Vector[] gatherKeys(int[] indexes) {
-                return runs.keys.gatherKeys(findKeyIds(indexes), indexes.length);
+                return keys.gatherKeys(findKeyIds(indexes));
             }
 
             @Override
             public void writeSnapshot(ByteWriter target, int[] indexes) {
                 int[] keyIds = findKeyIds(indexes);
                 long[] rowCounts =
-                        Arrays.stream(keyIds).mapToLong(runs::getKeyRowCount).toArray();
+                        Arrays.stream(keyIds).mapToLong(keys::getRowCount).toArray();
                 KeyChanges changes = new KeyChanges(keyIds, rowCounts, true);
                 writeKeys(target, keyIds, IntStream.range(0, keyIds.length).toArray(), changes);
                 writeSections(target, changes);
@@ -84,10 +87,11 @@ final class OverSnapshots {
         for (ArgumentSeries series : allSeries) {
             NamedSections.writeSection(target, series.listCallNames(), () -> series.writeState(target, changes));
         }
-        if (times.hasRanges()) {
-            NamedSections.writeSection(target, TIME_SECTION, () -> times.codec.writeRows(target, changes));
+        if (times != null && times.hasRanges()) {
+            NamedSections.writeSection(
+                    target, TIME_SECTION, () -> times.getCodec().writeRows(target, changes));
         }
-        runs.borrower.returnBuffers();
+        keys.getBorrower().returnBuffers();
     }
 
     void restoreState(List<ByteSlice> parts, StatefulOperator.KeyFilter filter) {
@@ -99,28 +103,29 @@ final class OverSnapshots {
         for (ByteSlice part : parts.subList(lastComplete, parts.size())) {
             ByteReader source = new ByteReader(part);
             boolean complete = source.readByte() != 0;
-            readNewKeys(source, filter, keyIds);
+            keyIds.addElements(keyIds.size(), keys.readKeys(source, filter));
             KeyChanges changes = readChanges(source, keyIds, complete);
             NamedSections sections = new NamedSections(source);
             for (ArgumentSeries series : allSeries) {
                 sections.findSection(series.listCallNames()).ifPresent(section -> series.readState(section, changes));
             }
-            if (times.hasRanges()) {
-                sections.findSection(TIME_SECTION).ifPresent(section -> times.codec.readRows(section, changes));
+            if (times != null && times.hasRanges()) {
+                sections.findSection(TIME_SECTION)
+                        .ifPresent(section -> times.getCodec().readRows(section, changes));
             }
         }
-        runs.borrower.returnBuffers();
+        keys.getBorrower().returnBuffers();
     }
 
     /** Returns all keys if {@code complete}, and otherwise those with rows that have not been written. */
     KeyChanges listChanges(boolean complete) {
-        int keyCount = runs.keys.size();
+        int keyCount = keys.size();
         writtenRowCounts = LongArrays.grow(writtenRowCounts, keyCount);
         int[] keyIds = new int[keyCount];
         long[] appendedCounts = new long[keyCount];
         int changedCount = 0;
         for (int keyId = 0; keyId < keyCount; keyId++) {
-            long appendedCount = runs.getKeyRowCount(keyId) - (complete ? 0 : writtenRowCounts[keyId]);
+            long appendedCount = keys.getRowCount(keyId) - (complete ? 0 : writtenRowCounts[keyId]);
             keyIds[changedCount] = keyId;
             appendedCounts[changedCount] = appendedCount;
             changedCount += (int) (-appendedCount >>> 63);
@@ -136,33 +141,13 @@ final class OverSnapshots {
     /** {@code storedIds} has the index of each changed key among all keys that the snapshot and its deltas list. */
     private void writeKeys(ByteWriter target, int[] newKeyIds, int[] storedIds, KeyChanges changes) {
         target.writeByte(changes.complete() ? 1 : 0);
-        target.writeVarint(newKeyIds.length);
-        runs.keys.writeKeys(target, newKeyIds, newKeyIds.length);
+        keys.writeKeys(target, newKeyIds);
         target.writeVarint(changes.size());
         for (int i = 0; i < changes.size(); i++) {
             int keyId = changes.keyIds()[i];
             target.writeVarint(storedIds[i] - (i == 0 ? 0 : storedIds[i - 1]));
             target.writeVarint(changes.appendedCounts()[i]);
-            writtenRowCounts[keyId] = runs.getKeyRowCount(keyId);
-        }
-    }
-
-    /** Extends {@code keyIds}, which maps the writer's IDs to those of this operator. */
-    private void readNewKeys(ByteReader source, StatefulOperator.KeyFilter filter, IntArrayList keyIds) {
-        int keyCount = source.readVarintAsInt();
-        Vector[] keys = runs.keys.readKeys(source, keyCount);
-        int[] selected = filter.selectKeys(keys, keyCount);
-        for (int i = 0; i < keys.length; i++) {
-            Vector all = keys[i];
-            keys[i] = new Vector(all.getType());
-            keys[i].gather(all, selected, selected.length);
-        }
-        int[] selectedIds = new int[selected.length];
-        runs.internKeys(keys, selected.length, selectedIds);
-        int firstWriterId = keyIds.size();
-        keyIds.addAll(Collections.nCopies(keyCount, KeyChanges.UNSELECTED));
-        for (int i = 0; i < selected.length; i++) {
-            keyIds.set(firstWriterId + selected[i], selectedIds[i]);
+            writtenRowCounts[keyId] = keys.getRowCount(keyId);
         }
     }
 
@@ -175,7 +160,7 @@ final class OverSnapshots {
             changes.keyIds()[i] = keyIds.getInt(writerId);
             changes.appendedCounts()[i] = source.readVarint();
             if (changes.isSelected(i)) {
-                runs.addRows(changes.keyIds()[i], changes.appendedCounts()[i]);
+                keys.addRows(changes.keyIds()[i], changes.appendedCounts()[i]);
             }
         }
         return changes;

@@ -3,12 +3,12 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.BoundColumns;
-import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.runtime.over.frame.TimeRanges;
+import io.bullpen.runtime.over.key.KeyChanges;
+import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.VectorCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,25 +29,21 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class OverState {
-    final KeyRuns runs;
-    final TimeRanges times;
+    final OperatorKeys keys;
+    /** Null unless there is a RANGE frame. */
+    final @Nullable TimeRanges times;
+
     final List<ArgumentSeries> allSeries = new ArrayList<>();
     final OverSnapshots snapshots;
 
-    private final BoundColumns keyColumns;
-
     /** The same few keys arrive in every step, so they keep their dictionaries and thus their cached IDs. */
     private final Vector[] receivedKeys;
-    /** Null unless there is a RANGE frame. */
-    private final @Nullable ColumnReader timeColumn;
 
-    OverState(PhysicalOperator.Over plan, InputBinder binder) {
-        timeColumn = hasRangeFrame(plan) ? binder.bind(PhysicalOperator.TIME) : null;
-        keyColumns = new BoundColumns(plan.keys(), binder);
+    OverState(PhysicalOperator.Over plan, BlockInput input) {
         receivedKeys = plan.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new);
-        runs = new KeyRuns(plan.keys().stream().map(Expression::type).toList(), binder.getPool());
-        times = new TimeRanges(runs);
-        snapshots = new OverSnapshots(runs, times, allSeries);
+        keys = new OperatorKeys(plan.keys(), input);
+        times = hasRangeFrame(plan) ? new TimeRanges(keys, input) : null;
+        snapshots = new OverSnapshots(keys, times, allSeries);
         plan.calls().stream()
                 .sorted(Comparator.comparingLong(PhysicalOperator.StartedCall::startNanos))
                 .collect(Collectors.groupingBy(
@@ -55,8 +51,7 @@ final class OverState {
                                 Optional.ofNullable(started.call().aggregate().argument()),
                         LinkedHashMap::new,
                         Collectors.toList()))
-                .forEach((argument, calls) -> allSeries.add(
-                        new ArgumentSeries(calls, argument.map(binder::bind).orElse(null), runs, times)));
+                .forEach((_, calls) -> allSeries.add(new ArgumentSeries(calls, input, keys, times)));
     }
 
     static boolean hasRangeFrame(PhysicalOperator.Over plan) {
@@ -65,28 +60,24 @@ final class OverState {
 
     /** Makes the results of the input's current block readable until {@link #finishBlock}. */
     void beginBlock(int rowCount) {
-        findRuns(rowCount);
+        keys.beginBlock(rowCount);
+        if (times != null) {
+            times.processBlock();
+        }
         allSeries.forEach(ArgumentSeries::beginBlock);
     }
 
     void finishBlock() {
         allSeries.forEach(ArgumentSeries::finishBlock);
-        runs.finishBlock();
-    }
-
-    /** Adds the input's current block without computing results. */
-    void accumulateBlock(int rowCount) {
-        findRuns(rowCount);
-        allSeries.forEach(ArgumentSeries::accumulateBlock);
-        finishBlock();
+        keys.finishBlock();
     }
 
     long getRetainedBytes() {
-        long byteCount = runs.getRetainedBytes() + times.getRetainedBytes() + snapshots.getRetainedBytes();
+        long byteCount = keys.getRetainedBytes() + snapshots.getRetainedBytes();
         for (ArgumentSeries series : allSeries) {
             byteCount += series.getRetainedBytes();
         }
-        return byteCount;
+        return byteCount + (times != null ? times.getRetainedBytes() : 0);
     }
 
     void compactDictionaries() {
@@ -96,47 +87,45 @@ final class OverState {
 
     /** Writes the keys, for {@link #readKeys}, and then their states, for {@link #appendStates}. */
     void writeStates(ByteWriter target, int[] keyIds) {
-        target.writeVarint(keyIds.length);
-        runs.keys.writeKeys(target, keyIds, keyIds.length);
+        keys.writeKeys(target, keyIds);
         long[] rowCounts = new long[keyIds.length];
         for (int i = 0; i < keyIds.length; i++) {
-            rowCounts[i] = runs.getKeyRowCount(keyIds[i]);
+            rowCounts[i] = keys.getRowCount(keyIds[i]);
             target.writeVarint(rowCounts[i]);
         }
         KeyChanges changes = new KeyChanges(keyIds, rowCounts, true);
-        if (times.hasRanges()) {
-            times.codec.writeRows(target, changes);
+        if (times != null && times.hasRanges()) {
+            times.getCodec().writeRows(target, changes);
         }
         for (ArgumentSeries series : allSeries) {
             series.writeUnnamedState(target, changes);
         }
-        runs.borrower.returnBuffers();
+        keys.getBorrower().returnBuffers();
     }
 
     /** Returns the IDs that the keys in {@code source} have in this instance. */
     int[] readKeys(ByteReader source) {
-        int[] keyIds = new int[source.readVarintAsInt()];
+        int keyCount = source.readVarintAsInt();
         for (Vector column : receivedKeys) {
-            VectorCodec.readRows(source, column, keyIds.length);
+            VectorCodec.readRows(source, column, keyCount);
         }
-        runs.internKeys(receivedKeys, keyIds.length, keyIds);
-        return keyIds;
+        return keys.internKeys(receivedKeys, keyCount);
     }
 
     void appendStates(ByteReader source, int[] keyIds) {
         long[] rowCounts = new long[keyIds.length];
         for (int i = 0; i < keyIds.length; i++) {
             rowCounts[i] = source.readVarint();
-            runs.addRows(keyIds[i], rowCounts[i]);
+            keys.addRows(keyIds[i], rowCounts[i]);
         }
         KeyChanges changes = new KeyChanges(keyIds, rowCounts, true);
-        if (times.hasRanges()) {
+        if (times != null && times.hasRanges()) {
             times.appendState(source, changes);
         }
         for (ArgumentSeries series : allSeries) {
             series.appendState(source, changes);
         }
-        runs.borrower.returnBuffers();
+        keys.getBorrower().returnBuffers();
     }
 
     void copyStates(OverState source, int[] sourceKeyIds) {
@@ -150,18 +139,13 @@ final class OverState {
     /** Makes the keys as if they had never had a row, so that snapshots omit them. */
     void clearStates(int[] keyIds) {
         for (int keyId : keyIds) {
-            runs.addRows(keyId, -runs.getKeyRowCount(keyId));
-            times.clearKey(keyId);
+            keys.addRows(keyId, -keys.getRowCount(keyId));
+            if (times != null) {
+                times.clearKey(keyId);
+            }
             for (ArgumentSeries series : allSeries) {
                 series.clearKey(keyId);
             }
-        }
-    }
-
-    private void findRuns(int rowCount) {
-        runs.beginBlock(keyColumns.readVectors(), rowCount);
-        if (timeColumn != null) {
-            times.processBlock(timeColumn.read());
         }
     }
 }

@@ -8,6 +8,8 @@ import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.runtime.over.block.KeyRuns;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -76,8 +78,8 @@ public final class SliceBoundaries {
             StageLink fromCombiners) {
         this.placement = placement;
         this.operator = operator;
-        tails = new OverState(plan, slicedInput);
-        combined = new OverState(plan, slicedInput);
+        tails = new OverState(plan, BlockInput.ofBatches(slicedInput));
+        combined = new OverState(plan, BlockInput.ofBatches(slicedInput));
         initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
         tailOutbox = toCombiners.addChannel(this::combineTails);
         boundaryOutbox = fromCombiners.addChannel(
@@ -87,10 +89,10 @@ public final class SliceBoundaries {
 
     /** Adds a batch of the sliced input, in the first stage. */
     public void addToTails(int rowCount) {
-        tails.accumulateBlock(rowCount);
-        for (int run = 0; run < tails.runs.runCount; run++) {
-            tailKeyIds.add(tails.runs.runKeyIds[run]);
-        }
+        tails.beginBlock(rowCount);
+        KeyRuns runs = tails.keys.getRuns();
+        tailKeyIds.addAll(IntArrayList.wrap(runs.getKeyIds(), runs.getCount()));
+        tails.finishBlock();
     }
 
     /** Ends the first stage. */
@@ -138,7 +140,7 @@ public final class SliceBoundaries {
 
     private int[] listOwnedSlicedKeys() {
         int[] keyIds = operator.get().getState().snapshots.listChanges(true).keyIds();
-        Vector[] keys = operator.get().getState().runs.keys.gatherKeys(keyIds, keyIds.length);
+        Vector[] keys = operator.get().getState().keys.gatherKeys(keyIds);
         return Arrays.stream(placement.slicedKeys().selectKeys(keys, keyIds.length))
                 .map(index -> keyIds[index])
                 .toArray();
@@ -146,9 +148,7 @@ public final class SliceBoundaries {
 
     /** Sends the state of each key to the task that is {@code taskOffset} after its owner. */
     private void routeStates(StageLink.Outbox outbox, OverState state, int[] keyIds, int taskOffset) {
-        int[] keyGroups = placement
-                .keyGroups()
-                .computeKeyGroups(state.runs.keys.gatherKeys(keyIds, keyIds.length), keyIds.length);
+        int[] keyGroups = placement.keyGroups().computeKeyGroups(state.keys.gatherKeys(keyIds), keyIds.length);
         Map<Integer, IntArrayList> keyIdsByOwner = new TreeMap<>();
         for (int i = 0; i < keyIds.length; i++) {
             keyIdsByOwner

@@ -226,7 +226,7 @@ class OverOperatorTest {
                                 parts,
                                 (_, keyCount) -> IntStream.range(0, keyCount).toArray());
             }
-            assertThat(harness.getOperator().getState().runs.keys.size()).isLessThanOrEqualTo(21 * keysPerStep);
+            assertThat(harness.getOperator().getState().keys.size()).isLessThanOrEqualTo(21 * keysPerStep);
         }
     }
 
@@ -320,6 +320,9 @@ class OverOperatorTest {
             }
             timeNanos++;
             Task task = tasks.get(taskIndex);
+            List<String> readKeys = keys.subList(0, seed % 3 == 0 ? keys.size() : random.nextInt(keys.size() + 1));
+            task.harness().setRowFilter(readKeys.equals(keys) ? null : readKeys::contains);
+            expected.removeIf(row -> !readKeys.contains(row.getFirst()));
             task.harness().feedRows(input);
             assertThat(task.harness().finishStep(STEP))
                     .as("seed %d, calls %s", seed, calls)

@@ -1,0 +1,94 @@
+package io.bullpen.runtime.over.frame;
+
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the frame and the start time of one call to the runs of the current block. */
+public final class FrameBounds {
+    private final boolean unbounded;
+    /** The size of a full ROWS frame. */
+    private final int rowLimit;
+
+    private final @Nullable TimeRange range;
+    private final ArgumentValues argument;
+    private final CallStart start;
+    private final Supplier<Frames> frameBuffer;
+
+    /**
+     * Creates the bounds of a call of {@code argument}.
+     *
+     * @param range null unless {@code frame} is a bounded RANGE frame
+     * @param frameBuffer may be shared with other calls, because frames are not used after they have been computed
+     */
+    public FrameBounds(
+            Frame frame,
+            @Nullable TimeRange range,
+            ArgumentValues argument,
+            CallStart start,
+            Supplier<Frames> frameBuffer) {
+        this.range = range;
+        this.argument = argument;
+        this.start = start;
+        this.frameBuffer = frameBuffer;
+        unbounded = frame.preceding() == Frame.UNBOUNDED;
+        rowLimit = unbounded || range != null ? Integer.MAX_VALUE : Math.toIntExact(frame.preceding() + 1);
+    }
+
+    public boolean isUnbounded() {
+        return unbounded;
+    }
+
+    /** Returns an upper bound of the size of any bounded frame so far. */
+    public int getMaxSize() {
+        return range != null ? range.getMaxSize() : rowLimit;
+    }
+
+    /** Returns false if the start time of the call shortens no frame. */
+    public boolean mayBeShortened() {
+        return start.hidesRows();
+    }
+
+    /** Returns true if a run of the block has other frames than under {@code earlier}, which has an earlier start time. */
+    public boolean differsFrom(FrameBounds earlier, KeyRuns runs, int run) {
+        return start.hidesRows(runs.getKeyId(run)) && getPreviousSize(runs, run) != earlier.getPreviousSize(runs, run);
+    }
+
+    /** Returns the size of the bounded frame that precedes a run of the block. */
+    public int getPreviousSize(KeyRuns runs, int run) {
+        return Math.min(
+                start.countVisibleRows(runs.getKeyId(run)), range != null ? range.getPreviousSizes()[run] : rowLimit);
+    }
+
+    /** Returns the frames of all runs of the block. */
+    public Frames describeBlock() {
+        KeyRuns runs = argument.getKeys().getRuns();
+        Frames frames = resetFrames();
+        int[] previousSizes = frames.getPreviousSizes();
+        for (int run = 0; !unbounded && run < runs.getCount(); run++) {
+            previousSizes[run] = getPreviousSize(runs, run);
+        }
+        return frames;
+    }
+
+    /** Returns the frames of {@code selectedRuns} of the block, whose rows are renumbered from 0. */
+    public Frames describeRuns(IntList selectedRuns) {
+        KeyRuns runs = argument.getKeys().getRuns();
+        Frames frames = resetFrames();
+        int[] previousSizes = frames.getPreviousSizes();
+        for (int i = 0; !unbounded && i < selectedRuns.size(); i++) {
+            previousSizes[i] = getPreviousSize(runs, selectedRuns.getInt(i));
+        }
+        frames.retainRuns(selectedRuns);
+        return frames;
+    }
+
+    private Frames resetFrames() {
+        Frames frames = frameBuffer.get();
+        frames.reset(argument, rowLimit, range != null ? range.getSizes() : null);
+        return frames;
+    }
+}

@@ -1,0 +1,195 @@
+package io.bullpen.runtime.over.frame;
+
+import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.RingSegments;
+import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.history.RunCursor;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of a function: some runs, their values, and the frames of one call over them. Each frame ends with its own
+ * row, also if that has later peers. Methods that return an array of values or sizes reuse it in their next call.
+ */
+public final class Frames {
+    private final KeyRuns selectedRuns = new KeyRuns();
+    private final ValueArray selectedValues = new ValueArray();
+    private final ValueArray loadedValues = new ValueArray();
+    private int[] selectedRangeSizes = {};
+    private int[] previousSizes = {};
+    private int[] sizes = {};
+    private @Nullable ArgumentValues argument;
+    private KeyRuns runs = selectedRuns;
+    private ValueArray values = selectedValues;
+    private int rowLimit;
+    private int @Nullable [] rangeSizes;
+
+    public KeyRuns getRuns() {
+        return runs;
+    }
+
+    public ValueArray getValues() {
+        return values;
+    }
+
+    public boolean isRange() {
+        return rangeSizes != null;
+    }
+
+    /** Returns the size of the bounded frame that precedes each run. All its rows are in the history. */
+    public int[] getPreviousSizes() {
+        return previousSizes;
+    }
+
+    /** Returns the size of each row's bounded frame. */
+    public int[] computeSizes() {
+        int rowCount = runs.getRowCount();
+        sizes = IntArrays.grow(sizes, rowCount, 0);
+        int[] runsByRow = runs.getRunsByRow();
+        int[] starts = runs.getStarts();
+        for (int row = 0; row < rowCount; row++) {
+            int run = runsByRow[row];
+            sizes[row] = Math.min(
+                    previousSizes[run] + row + 1 - starts[run], rangeSizes != null ? rangeSizes[row] : rowLimit);
+        }
+        return sizes;
+    }
+
+    public RunCursor createCursor() {
+        return getHistory().createCursor(runs, values);
+    }
+
+    /** Loads the oldest value of each previous frame into the cache. */
+    public void prefetchOldestValues() {
+        RowHistory history = getHistory();
+        RingSegments requests = history.beginRequests(runs.getCount());
+        for (int run = 0; run < runs.getCount(); run++) {
+            history.requestValues(runs.getKeyId(run), previousSizes[run], Math.min(previousSizes[run], 1), 0, requests);
+        }
+        history.prefetchValues(requests);
+    }
+
+    /** Returns the values of the frame that precedes {@code run}. */
+    public ValueArray loadPreviousFrame(int run) {
+        RowHistory history = getHistory();
+        RingSegments requests = history.beginRequests(1);
+        history.requestValues(runs.getKeyId(run), previousSizes[run], previousSizes[run], 0, requests);
+        loadedValues.reset(previousSizes[run], values.isWide());
+        history.loadValues(requests, loadedValues);
+        return loadedValues;
+    }
+
+    /** Returns the value that each row displaces from its ROWS frame, which is NULL until the frame is full. */
+    public ValueArray loadDisplacedValues() {
+        return loadPrecedingValues(rowLimit);
+    }
+
+    /** Returns the value that is {@code distance} before each row, or NULL. The distance is at most that of a ROWS frame. */
+    public ValueArray loadPrecedingValues(int distance) {
+        loadedValues.reset(runs.getRowCount(), values.isWide());
+        loadedValues.fillWords(runs.getRowCount(), ValueArray.NULL_WORD);
+        getHistory().loadPrecedingValues(runs, previousSizes, distance, loadedValues);
+        for (int run = 0; run < runs.getCount(); run++) {
+            if (runs.getLength(run) > distance) {
+                loadedValues.copyValues(
+                        values, runs.getStart(run), runs.getStart(run) + distance, runs.getLength(run) - distance);
+            }
+        }
+        return loadedValues;
+    }
+
+    /**
+     * Returns the values that leave the frames, in order.
+     *
+     * @param leavingEnds receives, for each row, the number of those values that have left up to and including that row
+     */
+    public ValueArray loadLeavingValues(int[] leavingEnds) {
+        countLeavingValues(leavingEnds);
+        RowHistory history = getHistory();
+        loadedValues.reset(leavingEnds[runs.getRowCount() - 1], values.isWide());
+        RingSegments requests = history.beginRequests(runs.getCount());
+        int index = 0;
+        for (int run = 0; run < runs.getCount(); run++) {
+            int count = leavingEnds[runs.getEnd(run) - 1] - index;
+            int loadedCount = Math.min(count, previousSizes[run]);
+            history.requestValues(runs.getKeyId(run), previousSizes[run], loadedCount, index, requests);
+            if (count > loadedCount) {
+                loadedValues.copyValues(values, runs.getStart(run), index + loadedCount, count - loadedCount);
+            }
+            index += count;
+        }
+        history.loadValues(requests, loadedValues);
+        return loadedValues;
+    }
+
+    /** Returns the first value of each row's bounded frame. */
+    public ValueArray loadFirstValues() {
+        computeSizes();
+        prefetchOldestValues();
+        loadedValues.reset(runs.getRowCount(), values.isWide());
+        RunCursor cursor = createCursor();
+        for (int run = 0; run < runs.getCount(); run++) {
+            cursor.seekRun(run);
+            for (int row = runs.getStart(run); row < runs.getEnd(run); row++) {
+                loadedValues.getWords()[row] = cursor.getWord(row + 1 - sizes[row]);
+                loadedValues.getLeadingWords()[row] = cursor.getLeadingWord(row + 1 - sizes[row]);
+            }
+        }
+        return loadedValues;
+    }
+
+    /** Describes the whole block, apart from the previous sizes. */
+    void reset(ArgumentValues blockArgument, int frameRowLimit, int @Nullable [] blockRangeSizes) {
+        argument = blockArgument;
+        rowLimit = frameRowLimit;
+        rangeSizes = blockRangeSizes;
+        runs = blockArgument.getKeys().getRuns();
+        values = blockArgument.getBlock();
+        previousSizes = IntArrays.grow(previousSizes, runs.getCount(), 0);
+    }
+
+    /** Reduces the whole block to {@code retainedRuns}. */
+    void retainRuns(IntList retainedRuns) {
+
+        selectedRuns.reset(retainedRuns.size());
+        selectedValues.reset(runs.getRowCount(), values.isWide());
+        selectedRangeSizes = IntArrays.grow(selectedRangeSizes, runs.getRowCount(), 0);
+        for (int i = 0; i < retainedRuns.size(); i++) {
+            int run = retainedRuns.getInt(i);
+            int firstRow = selectedRuns.getRowCount();
+            selectedRuns.addRun(runs.getKeyId(run), runs.getLength(run));
+            selectedValues.copyValues(values, runs.getStart(run), firstRow, runs.getLength(run));
+
+            if (rangeSizes != null) {
+                System.arraycopy(rangeSizes, runs.getStart(run), selectedRangeSizes, firstRow, runs.getLength(run));
+            }
+        }
+        runs = selectedRuns;
+        values = selectedValues;
+        rangeSizes = rangeSizes != null ? selectedRangeSizes : null;
+    }
+
+    private RowHistory getHistory() {
+        return Objects.requireNonNull(argument).getHistory();
+    }
+
+    private void countLeavingValues(int[] leavingEnds) {
+        computeSizes();
+        int rowCount = runs.getRowCount();
+        for (int row = 1; row < rowCount; row++) {
+            leavingEnds[row] = sizes[row - 1] + 1 - sizes[row];
+        }
+        for (int run = 0; run < runs.getCount(); run++) {
+            leavingEnds[runs.getStart(run)] = previousSizes[run] + 1 - sizes[runs.getStart(run)];
+        }
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            count += leavingEnds[row];
+            leavingEnds[row] = count;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.bullpen.runtime.over.frame;
+
+import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.RingSegments;
+import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.history.RunCursor;
+import io.bullpen.runtime.over.key.KeyRecords;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.Supplier;
+
+/** The sizes of the RANGE frames of one length in the current block, without the peers that follow each row. */
+public final class TimeRange {
+    private final long precedingNanos;
+    private final ArgumentValues times;
+    private final KeyRecords records;
+    /** The size of each key's last frame, where the search resumes. It is 0 after a restore. */
+    private final int lastSizeField;
+
+    private final Supplier<Buffers> buffers;
+    private int maxSize = 1;
+
+    private static final class Buffers {
+        int[] sizes = {};
+        int[] previousSizes = {};
+        int[] lastSizes = {};
+    }
+
+    TimeRange(long precedingNanos, ArgumentValues times) {
+        this.precedingNanos = precedingNanos;
+        this.times = times;
+        records = times.getKeys().getRecords();
+        lastSizeField = records.allocateField();
+        buffers = times.getKeys().getBorrower().bindBuffer(Buffers.class, Buffers::new);
+    }
+
+    /** Returns the size of the last frame of each run. */
+    public int[] getLastSizes() {
+        return buffers.get().lastSizes;
+    }
+
+    /** Returns the size of the frame before each run. */
+    int[] getPreviousSizes() {
+        return buffers.get().previousSizes;
+    }
+
+    /** Returns the size of the frame of each row. */
+    int[] getSizes() {
+        return buffers.get().sizes;
+    }
+
+    /** Returns the size of the largest frame so far. */
+    int getMaxSize() {
+        return maxSize;
+    }
+
+    void clearKey(int keyId) {
+        records.setField(keyId, lastSizeField, 0);
+    }
+
+    void computeSizes() {
+        KeyRuns runs = times.getKeys().getRuns();
+        Buffers borrowed = buffers.get();
+        borrowed.sizes = IntArrays.grow(borrowed.sizes, runs.getRowCount(), 0);
+        borrowed.previousSizes = IntArrays.grow(borrowed.previousSizes, runs.getCount(), 0);
+        borrowed.lastSizes = IntArrays.grow(borrowed.lastSizes, runs.getCount(), 0);
+        loadPreviousSizes(runs, borrowed.previousSizes);
+        RunCursor cursor = times.getHistory().createCursor(runs, times.getBlock());
+        long[] blockTimes = times.getBlock().getWords();
+        int[] sizes = borrowed.sizes;
+        for (int run = 0; run < runs.getCount(); run++) {
+            cursor.seekRun(run);
+            int start = runs.getStart(run) - borrowed.previousSizes[run];
+            int end = runs.getEnd(run);
+            maxSize = Math.max(maxSize, end - start);
+            long startTime = cursor.getWord(start);
+            for (int row = runs.getStart(run); row < end; row++) {
+                while (Long.compareUnsigned(blockTimes[row] - startTime, precedingNanos) > 0) {
+                    startTime = cursor.getWord(++start);
+                }
+                sizes[row] = row + 1 - start;
+            }
+            borrowed.lastSizes[run] = end - start;
+            records.setField(runs.getKeyId(run), lastSizeField, end - start);
+        }
+    }
+
+    /** Also loads the first time of each of those frames into the cache. */
+    private void loadPreviousSizes(KeyRuns runs, int[] previousSizes) {
+        RowHistory history = times.getHistory();
+        RingSegments requests = history.beginRequests(runs.getCount());
+        for (int run = 0; run < runs.getCount(); run++) {
+            int keyId = runs.getKeyId(run);
+            int lastSize = (int) records.getField(keyId, lastSizeField);
+            int size = lastSize > 0 ? lastSize : history.getSize(keyId);
+            previousSizes[run] = size;
+            history.requestValues(keyId, size, Math.min(size, runs.getLength(run) + 1), 0, requests);
+        }
+        history.prefetchValues(requests);
+    }
+}

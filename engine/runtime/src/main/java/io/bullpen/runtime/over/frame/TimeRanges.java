@@ -1,0 +1,126 @@
+package io.bullpen.runtime.over.frame;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.HistoryCodec;
+import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.key.KeyChanges;
+import io.bullpen.runtime.over.key.OperatorKeys;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The event times of each key, from which the peers of a row and the starts of its RANGE frames follow. */
+public final class TimeRanges {
+    private final OperatorKeys keys;
+    private final RowHistory history;
+    private final ArgumentValues times;
+    private final HistoryCodec codec;
+    private final NavigableMap<Long, TimeRange> rangesByLength = new TreeMap<>();
+    private int[] lastPeers = {};
+    private boolean hasPeers;
+
+    public TimeRanges(OperatorKeys keys, BlockInput input) {
+        this.keys = keys;
+        history = new RowHistory(keys, 0, true);
+        times = new ArgumentValues(PhysicalOperator.TIME, input, keys, history);
+        codec = new HistoryCodec(times);
+    }
+
+    public TimeRange getOrCreateRange(long precedingNanos) {
+        return rangesByLength.computeIfAbsent(precedingNanos, _ -> new TimeRange(precedingNanos, times));
+    }
+
+    /** Returns false if all RANGE frames are unbounded, so that no time is retained. */
+    public boolean hasRanges() {
+        return !rangesByLength.isEmpty();
+    }
+
+    public HistoryCodec getCodec() {
+        return codec;
+    }
+
+    /** Returns false if no two rows of the block have the same key and time. */
+    public boolean hasPeers() {
+        return hasPeers;
+    }
+
+    /** Returns, for each row of the block, the last row with its key and time. */
+    public int[] getLastPeers() {
+        return lastPeers;
+    }
+
+    public void processBlock() {
+        times.beginBlock();
+        findLastPeers(keys.getRuns(), times.getBlock().getWords());
+        if (hasRanges()) {
+            rangesByLength.values().forEach(TimeRange::computeSizes);
+            times.finishBlock(rangesByLength.lastEntry().getValue().getLastSizes());
+        }
+    }
+
+    /** Appends the times of later rows, and discards those that have left the longest frame. */
+    public void appendState(ByteReader source, KeyChanges changes) {
+        codec.appendRows(source, changes);
+        long precedingNanos = rangesByLength.lastKey();
+        for (int keyId : changes.keyIds()) {
+            int size = history.getSize(keyId);
+            long lastTime = size == 0 ? 0 : history.getWord(keyId, 1);
+            while (size > 0 && Long.compareUnsigned(lastTime - history.getWord(keyId, size), precedingNanos) > 0) {
+                size--;
+            }
+            history.trimKey(keyId, size);
+        }
+    }
+
+    /** Returns the keys with a row that can be in the frame of a later step, whose rows follow all retained ones. */
+    public int[] listLiveKeys() {
+        int[] keyIds = IntStream.range(0, keys.size())
+                .filter(keyId -> history.getSize(keyId) > 0)
+                .toArray();
+        long[] lastTimes = new long[keyIds.length];
+        for (int i = 0; i < keyIds.length; i++) {
+            lastTimes[i] = history.getWord(keyIds[i], 1);
+        }
+        long latestTime = Arrays.stream(lastTimes).max().orElse(0);
+        long precedingNanos = rangesByLength.lastKey();
+        return IntStream.range(0, keyIds.length)
+                .filter(i -> Long.compareUnsigned(latestTime - lastTimes[i], precedingNanos) <= 0)
+                .map(i -> keyIds[i])
+                .toArray();
+    }
+
+    public int countRetainedRows(int keyId) {
+        return history.getSize(keyId);
+    }
+
+    public void clearKey(int keyId) {
+        rangesByLength.values().forEach(range -> range.clearKey(keyId));
+        history.trimKey(keyId, 0);
+    }
+
+    public long getRetainedBytes() {
+        return history.getRetainedBytes();
+    }
+
+    private void findLastPeers(KeyRuns runs, long[] blockTimes) {
+        int lastPeer = runs.getRowCount() - 1;
+        lastPeers = IntArrays.grow(lastPeers, runs.getRowCount(), 0);
+        lastPeers[lastPeer] = lastPeer;
+        int[] runsByRow = runs.getRunsByRow();
+        int anyPeerMask = 0;
+        for (int row = lastPeer - 1; row >= 0; row--) {
+            long difference = (blockTimes[row] ^ blockTimes[row + 1]) | (runsByRow[row] ^ runsByRow[row + 1]);
+            int peerMask = (int) (~(difference | -difference) >> 63);
+            lastPeer = (lastPeer & peerMask) | (row & ~peerMask);
+            lastPeers[row] = lastPeer;
+            anyPeerMask |= peerMask;
+        }
+        hasPeers = anyPeerMask != 0;
+    }
+}

@@ -1,0 +1,198 @@
+package io.bullpen.runtime.over.function;
+
+import io.bullpen.data.Decimals;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.Estimates;
+import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.frame.FrameBounds;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.key.OperatorKeys;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of one call. A run is computed when one of its rows is read. So a query that selects a few keys pays only for
+ * those, also if it shares its operator with queries that need all keys.
+ */
+public final class FrameColumn implements ColumnReader {
+    private static final int MAX_READ_BALANCE = 4 * Vector.BATCH_CAPACITY;
+
+    private final OperatorKeys keys;
+    private final FrameBounds bounds;
+    private final boolean sumsWideValues;
+    private final Supplier<FrameFunction> functionFactory;
+    /** The same bounded call with the earliest start. It computes the runs in which both have the same frames. */
+    private final @Nullable FrameColumn earliest;
+
+    private final RunResults runResults;
+    private final IntArrayList pendingRuns = new IntArrayList();
+    private FrameFunction function;
+    /** The results of all rows of the block, once they have been computed. */
+    private @Nullable ColumnReader blockResults;
+
+    private boolean blockWasRead;
+    /** Is positive if most recent rows were in blocks that were read in full. Then no run is computed separately. */
+    private int readBalance;
+
+    /** Creates a column. If {@code sharesRecords}, any sums are fields of the operator's key records, which saves cache misses. */
+    public FrameColumn(
+            OverCall call,
+            ArgumentValues argument,
+            FrameBounds bounds,
+            boolean sharesRecords,
+            @Nullable FrameColumn earliest) {
+        this.bounds = bounds;
+        this.earliest = earliest;
+        keys = argument.getKeys();
+        AggregateFunction aggregate = call.aggregate().function();
+        sumsWideValues = (aggregate == AggregateFunction.SUM || aggregate == AggregateFunction.AVG)
+                && argument.getType().kind() == TypeKind.DECIMAL
+                && argument.getType().precision() > Decimals.MAX_WORD_DIGITS;
+        runResults = new RunResults(argument, call.aggregate().type());
+        functionFactory = () -> FrameFunction.create(call, argument, bounds, sharesRecords);
+        function = functionFactory.get();
+    }
+
+    /** Returns the state of a call with an unbounded frame. */
+    public AccumulatorTable getAccumulators() {
+        return (AccumulatorTable) function;
+    }
+
+    public void beginBlock() {
+        if (!function.isApplicable()) {
+            function.releaseFields();
+            function = functionFactory.get();
+        }
+    }
+
+    @Override
+    public Vector read() {
+        blockWasRead = true;
+        return computeBlock().read();
+    }
+
+    @Override
+    public void gatherRows(int[] rows, int count, Vector target) {
+        if (blockResults != null || readBalance > 0) {
+            computeBlock().gatherRows(rows, count, target);
+            return;
+        }
+        KeyRuns runs = keys.getRuns();
+        int[] rowRuns = runResults.findRuns(rows, count);
+        for (int i = 0; i < count; i++) {
+            requestRun(runs, rowRuns[i]);
+        }
+        computePendingRuns();
+        runResults.gatherRows(rows, rowRuns, count, earliest, target);
+    }
+
+    @Override
+    public boolean canSkipRows() {
+        return true;
+    }
+
+    @Override
+    public boolean canEstimate() {
+        return sumsWideValues && !bounds.isUnbounded();
+    }
+
+    @Override
+    public @Nullable Estimates readEstimates() {
+        blockWasRead = true;
+        return computeBlock().readEstimates();
+    }
+
+    /** Shows the function the runs that were not read, if it needs them. Precedes the block's append to the history. */
+    public void finishBlock() {
+        KeyRuns runs = keys.getRuns();
+        if (blockResults == null && bounds.isUnbounded() && runResults.isEmpty()) {
+            function.skipResults(bounds.describeBlock());
+        } else if ((blockResults == null || earliest != null) && function.tracksAnyKey()) {
+            skipUnreadRuns(runs);
+        }
+        long rowCount = runs.getRowCount();
+        readBalance =
+                Math.clamp(readBalance + (blockWasRead ? rowCount : -rowCount), -MAX_READ_BALANCE, MAX_READ_BALANCE);
+        blockWasRead = false;
+        blockResults = null;
+        runResults.clear();
+    }
+
+    public void clearKey(int keyId) {
+        function.removeKey(keyId);
+    }
+
+    /** Frees the column's part of the key records, after which it must not be used. */
+    public void releaseFields() {
+        function.releaseFields();
+    }
+
+    public long getRetainedBytes() {
+        return function.getRetainedBytes();
+    }
+
+    private ColumnReader computeBlock() {
+        if (blockResults == null) {
+            blockResults = earliest == null && runResults.isEmpty()
+                    ? function.computeResults(bounds.describeBlock())
+                    : computeRemainingRuns();
+        }
+        return blockResults;
+    }
+
+    private ColumnReader computeRemainingRuns() {
+        KeyRuns runs = keys.getRuns();
+        if (earliest == null || bounds.mayBeShortened()) {
+            for (int run = 0; run < runs.getCount(); run++) {
+                requestRun(runs, run);
+            }
+            computePendingRuns();
+        }
+        return earliest != null && runResults.isEmpty() ? earliest : runResults.assembleBlock(earliest);
+    }
+
+    private void requestRun(KeyRuns runs, int run) {
+        if ((earliest == null || bounds.differsFrom(earliest.bounds, runs, run)) && runResults.tryAddRun(runs, run)) {
+            pendingRuns.add(run);
+        }
+    }
+
+    private void computePendingRuns() {
+        if (!pendingRuns.isEmpty()) {
+            runResults.appendResults(
+                    function.computeResults(bounds.describeRuns(pendingRuns)).read());
+            pendingRuns.clear();
+        }
+    }
+
+    private void skipUnreadRuns(KeyRuns runs) {
+        for (int run = 0; run < runs.getCount(); run++) {
+            int keyId = runs.getKeyId(run);
+            if ((bounds.isUnbounded() || function.tracksKey(keyId)) && !runResults.hasRun(run)) {
+                if (bounds.isUnbounded() || !isDueForRemoval(runs, run)) {
+                    pendingRuns.add(run);
+                } else {
+                    function.removeKey(keyId);
+                }
+            }
+        }
+        if (!pendingRuns.isEmpty()) {
+            function.skipResults(bounds.describeRuns(pendingRuns));
+            pendingRuns.clear();
+        }
+    }
+
+    /**
+     * Returns true if the row count of an unread key passes a multiple of about its frame size. So state that is never read
+     * again is soon removed, and rebuilding state that is read again costs a constant time per row.
+     */
+    private boolean isDueForRemoval(KeyRuns runs, int run) {
+        long rowCount = keys.getRowCount(runs.getKeyId(run));
+        return (rowCount ^ (rowCount + runs.getLength(run))) > 2L * bounds.getPreviousSize(runs, run);
+    }
+}

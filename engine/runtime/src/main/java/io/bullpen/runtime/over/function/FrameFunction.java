@@ -1,0 +1,85 @@
+package io.bullpen.runtime.over.function;
+
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.OverCall;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.over.frame.FrameBounds;
+import io.bullpen.runtime.over.frame.Frames;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.sum.SumFormat;
+import java.util.BitSet;
+
+/**
+ * An algorithm for one call. It may keep state for a key, which it then <em>tracks</em>. It must see every run of a tracked
+ * key. The state of a bounded frame is only a cache, because the history has all its rows.
+ */
+abstract class FrameFunction {
+    private final BitSet trackedKeys = new BitSet();
+
+    /** Returns the fastest function for the values and frames so far. */
+    static FrameFunction create(OverCall call, ArgumentValues argument, FrameBounds bounds, boolean sharesRecords) {
+        if (bounds.isUnbounded()) {
+            return new AccumulatorTable(call, argument);
+        }
+        AggregateCall aggregate = call.aggregate();
+        return switch (aggregate.function()) {
+            case COUNT, SUM, AVG -> {
+                if (!argument.hasValues()) {
+                    yield new FrameSize(argument);
+                }
+                SumFormat format = SumFormat.chooseFormat(aggregate.function(), argument, bounds.getMaxSize());
+                yield format == null
+                        ? new AccumulatorTable(call, argument)
+                        : new SlidingSum(aggregate, argument, bounds, format, sharesRecords);
+            }
+            case MIN, MAX ->
+                SlidingExtreme.supportsValues(argument)
+                        ? new SlidingExtreme(aggregate.function(), argument)
+                        : new AccumulatorTable(call, argument);
+            case LAG ->
+                new FrameValue(
+                        argument,
+                        frames -> frames.loadPrecedingValues((int) call.frame().preceding()));
+            case FIRST_VALUE -> new FrameValue(argument, Frames::loadFirstValues);
+            case COUNT_DISTINCT, VAR_POP, VAR_SAMP, EMA -> new AccumulatorTable(call, argument);
+            case LAST_VALUE -> throw new IllegalArgumentException("LAST_VALUE is its argument, and needs no frame");
+        };
+    }
+
+    /** Returns a result per row of {@code frames}, which is valid until the next call or the end of the block. */
+    abstract ColumnReader computeResults(Frames frames);
+
+    /** Updates the state of the keys of {@code frames}, whose results are not needed. */
+    void skipResults(Frames frames) {
+        computeResults(frames);
+    }
+
+    /** Returns false if values or frames have grown, so that another function must replace this one. */
+    boolean isApplicable() {
+        return true;
+    }
+
+    /** Frees the function's part of the key records, after which it must not be used. */
+    void releaseFields() {}
+
+    long getRetainedBytes() {
+        return 0;
+    }
+
+    final boolean tracksAnyKey() {
+        return !trackedKeys.isEmpty();
+    }
+
+    final boolean tracksKey(int keyId) {
+        return trackedKeys.get(keyId);
+    }
+
+    final void trackKey(int keyId) {
+        trackedKeys.set(keyId);
+    }
+
+    /** Discards the state of a key, if it has any. */
+    void removeKey(int keyId) {
+        trackedKeys.clear(keyId);
+    }
+}

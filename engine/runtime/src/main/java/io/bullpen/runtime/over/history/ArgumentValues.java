@@ -1,0 +1,134 @@
+package io.bullpen.runtime.over.history;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.runtime.over.block.ColumnBuffer;
+import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.block.ValueReader;
+import io.bullpen.runtime.over.key.OperatorKeys;
+import io.bullpen.runtime.state.VectorCodec;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One argument's values: those of the current block, and the retained ones. All share one dictionary. */
+public final class ArgumentValues {
+    private final SqlType type;
+    private final OperatorKeys keys;
+    private final RowHistory history;
+    private final @Nullable ValueReader reader;
+    private final Supplier<ValueArray> block;
+    private final ColumnBuffer strings;
+    private final ExponentRange exponents = new ExponentRange();
+    private final Vector single;
+
+    /** Creates the values of {@code argument}, which is null for {@code COUNT(*)}. */
+    public ArgumentValues(@Nullable Expression argument, BlockInput input, OperatorKeys keys, RowHistory history) {
+        this.keys = keys;
+        this.history = history;
+        type = argument == null ? SqlType.BIGINT : argument.type();
+
+        block = keys.getBorrower().bindBuffer(ValueArray.class, ValueArray::new);
+        strings = new ColumnBuffer(type);
+        reader = argument == null ? null : new ValueReader(argument, input, strings);
+        single = new Vector(type);
+        single.setDictionary(getDictionary());
+        single.reset(1);
+    }
+
+    public SqlType getType() {
+        return type;
+    }
+
+    public OperatorKeys getKeys() {
+        return keys;
+    }
+
+    public RowHistory getHistory() {
+        return history;
+    }
+
+    /** Returns false if rows are only counted. */
+    public boolean hasValues() {
+        return reader != null;
+    }
+
+    /** Returns the exponents of all values so far, if they are doubles. */
+    public ExponentRange getExponents() {
+        return exponents;
+    }
+
+    public ValueArray getBlock() {
+        return block.get();
+    }
+
+    public void beginBlock() {
+        int rowCount = keys.getRuns().getRowCount();
+        if (reader == null) {
+            getBlock().reset(rowCount, false);
+            getBlock().fillWords(rowCount, 0);
+            return;
+        }
+        reader.readValues(rowCount, getBlock());
+        admitValues(getBlock(), rowCount);
+    }
+
+    /** Appends the block to the history, as by {@link RowHistory#appendRuns}. */
+    public void finishBlock(int @Nullable [] rangeSizes) {
+        history.appendRuns(keys.getRuns(), hasValues() ? getBlock() : null, rangeSizes);
+    }
+
+    /** Returns a supplier of a vector with the values' dictionary, which is valid until the end of the block. */
+    public Supplier<Vector> bindVector(SqlType vectorType) {
+        Supplier<Vector> buffer = keys.getBorrower().bindVector(vectorType);
+        return () -> {
+            buffer.get().setDictionary(getDictionary());
+            return buffer.get();
+        };
+    }
+
+    public void writeValue(ByteWriter target, long high, long low) {
+        single.setWide(0, high, low);
+        VectorCodec.writeRows(target, single, 1);
+    }
+
+    /** Returns a reused vector whose row 0 is what {@link #writeValue} wrote. */
+    public Vector readValue(ByteReader source) {
+        VectorCodec.readRows(source, single, 1);
+        return single;
+    }
+
+    /** Compares two values that are not NULL. */
+    public int compareValues(long high, long low, long otherHigh, long otherLow) {
+        return switch (type.kind()) {
+            case VARCHAR -> VectorRows.compareStrings(getDictionary(), (int) low, getDictionary(), (int) otherLow);
+            case DOUBLE -> Double.compare(Double.longBitsToDouble(low), Double.longBitsToDouble(otherLow));
+            default -> high == otherHigh ? Long.compareUnsigned(low, otherLow) : Long.compare(high, otherHigh);
+        };
+    }
+
+    public long getDictionaryBytes() {
+        return strings.getDictionaryBytes();
+    }
+
+    public long getRetainedBytes() {
+        return history.getRetainedBytes() + strings.getRetainedBytes();
+    }
+
+    void admitValues(ValueArray values, int count) {
+        history.admitValues(values, count);
+        if (type.kind() == TypeKind.DOUBLE) {
+            exponents.addValues(values.getWords(), count);
+        }
+    }
+
+    private StringDictionary getDictionary() {
+        return strings.read().getDictionary();
+    }
+}

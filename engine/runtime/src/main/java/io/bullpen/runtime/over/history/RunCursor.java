@@ -1,0 +1,59 @@
+package io.bullpen.runtime.over.history;
+
+import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.block.ValueArray;
+
+/** Reads single values of one run's key by position, from the block or from the history. */
+public final class RunCursor {
+    private final KeyRuns runs;
+    private final KeyRings rings;
+    private final boolean wide;
+    private final long[] blockWords;
+    private final long[] blockLeadingWords;
+    private final RingLane words;
+    private final RingLane leadingWords;
+    private int runStart;
+    private int firstAddress;
+    private int capacity;
+    private int head;
+
+    RunCursor(KeyRuns runs, ValueArray values, KeyRings rings, RingLane words, RingLane leadingWords) {
+        this.runs = runs;
+        this.rings = rings;
+        this.words = words;
+        this.leadingWords = leadingWords;
+        wide = values.isWide();
+        blockWords = values.getWords();
+        blockLeadingWords = values.getLeadingWords();
+    }
+
+    public void seekRun(int run) {
+        int keyId = runs.getKeyId(run);
+        runStart = runs.getStart(run);
+        firstAddress = rings.getFirstAddress(keyId);
+        capacity = rings.getCapacity(keyId);
+        head = rings.getHead(keyId);
+    }
+
+    public boolean isNull(int position) {
+        return getLeadingWord(position) == ValueArray.NULL_WORD;
+    }
+
+    public long getWord(int position) {
+        return position >= runStart ? blockWords[position] : words.getWord(getAddress(position));
+    }
+
+    /** Returns the high word of a value that is not NULL. */
+    public long getHighWord(int position) {
+        return wide ? getLeadingWord(position) : getWord(position) >> 63;
+    }
+
+    /** Returns an element of what would be {@link ValueArray#getLeadingWords}. */
+    public long getLeadingWord(int position) {
+        return position >= runStart ? blockLeadingWords[position] : leadingWords.getWord(getAddress(position));
+    }
+
+    private int getAddress(int position) {
+        return firstAddress + KeyRings.wrapIndex(head + position - runStart, capacity);
+    }
+}

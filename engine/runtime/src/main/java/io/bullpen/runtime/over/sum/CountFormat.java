@@ -1,0 +1,40 @@
+package io.bullpen.runtime.over.sum;
+
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.over.block.ValueArray;
+
+/** Only counts the values, which may have any type. */
+record CountFormat() implements SumFormat {
+    @Override
+    public int getDigitCount() {
+        return 1;
+    }
+
+    @Override
+    public void splitValues(ValueArray values, int count, Digits target) {
+        long[] leadingWords = values.getLeadingWords();
+        long[] digits = target.reserveLane(0, count);
+        for (int i = 0; i < count; i++) {
+            digits[i] = 1 - ValueArray.getNullBit(leadingWords[i]);
+        }
+    }
+
+    @Override
+    public void writeResults(Digits sums, int count, Vector target) {
+        System.arraycopy(sums.getLane(0), 0, target.getWords(), 0, count);
+    }
+
+    /** Marks each row of {@code target} as NULL whose sum in another format has no values. */
+    static void markEmptySums(long[] lowerDigits, int countBits, int count, Vector target) {
+        long signBits = 0;
+        for (int row = 0; row < count; row++) {
+            signBits |= SumFormat.getCount(lowerDigits[row], countBits) - 1;
+        }
+        if (signBits < 0) {
+            byte[] marks = target.useMarks();
+            for (int row = 0; row < count; row++) {
+                marks[row] = (byte) ((SumFormat.getCount(lowerDigits[row], countBits) - 1) >>> 63);
+            }
+        }
+    }
+}

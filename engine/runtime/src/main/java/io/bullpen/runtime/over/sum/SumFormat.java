@@ -1,0 +1,64 @@
+package io.bullpen.runtime.over.sum;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.runtime.Estimates;
+import io.bullpen.runtime.over.block.EstimateBuffer;
+import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.RowHistory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Represents each value as one or two digits that can be added over a frame without a carry or an overflow. The lowest
+ * bits count the values that are not NULL, so one addition per digit maintains COUNT, SUM and AVG. A NULL is all zeros.
+ *
+ * <pre>
+ * digit 1: | upper part of the value |    digit 0: | lower part of the value | 1: countBits bits |
+ * </pre>
+ */
+public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, DoubleFormat {
+    /** Returns the cheapest format for {@code maxFrameSize} of the values so far, or null if none can hold them. */
+    static @Nullable SumFormat chooseFormat(AggregateFunction function, ArgumentValues argument, int maxFrameSize) {
+        if (function == AggregateFunction.COUNT) {
+            return new CountFormat();
+        }
+        boolean average = function == AggregateFunction.AVG;
+        int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(maxFrameSize);
+        RowHistory history = argument.getHistory();
+        if (argument.getType().kind() == TypeKind.DOUBLE) {
+            return history.isWide() ? null : DoubleFormat.fitExponents(argument.getExponents(), countBits, average);
+        }
+        int scale = argument.getType().scale();
+        if (history.getMagnitudeBits() <= countLowerBits(countBits)) {
+            return new WordFormat(countBits, scale, average);
+        }
+        WideFormat wide = new WideFormat(countBits, scale, average);
+        return history.getMagnitudeBits() <= wide.getMaxMagnitudeBits() ? wide : null;
+    }
+
+    /** Returns the bits that digit 0 has for a value, beside its sign, its count and the growth of its sum. */
+    static int countLowerBits(int countBits) {
+        return Long.SIZE - 1 - 2 * countBits;
+    }
+
+    /** Returns the number of values in a sum whose digit 0 is {@code lowerDigit}. */
+    static long getCount(long lowerDigit, int countBits) {
+        return lowerDigit & ((1L << countBits) - 1);
+    }
+
+    int getDigitCount();
+
+    /** Replaces the numbers of {@code target} by the first {@code count} of {@code values}. */
+    void splitValues(ValueArray values, int count, Digits target);
+
+    /** Writes the exact result of each of the first {@code count} of {@code sums} to {@code target}, which is empty. */
+    void writeResults(Digits sums, int count, Vector target);
+
+    /** Approximates the results of {@link #writeResults} for {@code type}. Returns null if that saves no time or is unsafe. */
+    default @Nullable Estimates estimateResults(Digits sums, int count, SqlType type, EstimateBuffer buffer) {
+        return null;
+    }
+}

@@ -1,0 +1,81 @@
+package io.bullpen.runtime.over.sum;
+
+import io.bullpen.data.Decimals;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.Estimates;
+import io.bullpen.runtime.expression.MagnitudeBounds;
+import io.bullpen.runtime.over.block.EstimateBuffer;
+import io.bullpen.runtime.over.block.ValueArray;
+import org.jspecify.annotations.Nullable;
+
+/** Integers or unscaled decimals with {@code scale} that need two digits. For frames of 200 rows, those hold 102 bits. */
+record WideFormat(int countBits, int scale, boolean average) implements SumFormat {
+    int getMaxMagnitudeBits() {
+        return SumFormat.countLowerBits(countBits) + Long.SIZE - 1 - countBits;
+    }
+
+    @Override
+    public int getDigitCount() {
+        return 2;
+    }
+
+    @Override
+    public void splitValues(ValueArray values, int count, Digits target) {
+        int lowerBits = SumFormat.countLowerBits(countBits);
+        long lowerMask = (1L << lowerBits) - 1;
+        long[] words = values.getWords();
+        long[] leadingWords = values.getLeadingWords();
+        int highShift = values.isWide() ? 0 : 63;
+        long[] lower = target.reserveLane(0, count);
+        long[] upper = target.reserveLane(1, count);
+        for (int i = 0; i < count; i++) {
+            lower[i] = ((words[i] & lowerMask) << countBits) | (ValueArray.getNullBit(leadingWords[i]) ^ 1);
+        }
+        for (int i = 0; i < count; i++) {
+            long high = leadingWords[i] >> highShift;
+            upper[i] = ((high << (Long.SIZE - lowerBits)) | (words[i] >>> lowerBits)) & -(lower[i] & 1);
+        }
+    }
+
+    @Override
+    public void writeResults(Digits sums, int count, Vector target) {
+        int lowerBits = SumFormat.countLowerBits(countBits);
+        long[] lower = sums.getLane(0);
+        long[] upper = sums.getLane(1);
+        for (int row = 0; row < count; row++) {
+            long valueCount = SumFormat.getCount(lower[row], countBits);
+            if (valueCount == 0) {
+                target.setMark(row, Vector.NULL);
+            } else {
+                long lowerSum = lower[row] >> countBits;
+                long low = (upper[row] << lowerBits) + lowerSum;
+                long carry = Long.compareUnsigned(low, lowerSum) < 0 ? 1 : 0;
+                long high = (upper[row] >> (Long.SIZE - lowerBits)) + carry;
+                Decimals.divideSum(0, high, low, scale, average ? valueCount : 1, target, row);
+            }
+        }
+    }
+
+    @Override
+    public @Nullable Estimates estimateResults(Digits sums, int count, SqlType type, EstimateBuffer buffer) {
+        int lowerBits = SumFormat.countLowerBits(countBits);
+        double radix = Math.scalb(1.0, lowerBits);
+        long[] lower = sums.getLane(0);
+        long[] upper = sums.getLane(1);
+        double sumBound = (MagnitudeBounds.computeIntegerBound(upper, count) + Math.scalb(1.0, countBits)) * radix;
+        if (2 * sumBound
+                >= (type.kind() == TypeKind.DECIMAL ? Math.pow(10, type.precision() - type.scale() + scale) : 0x1p63)) {
+            return null;
+        }
+        double[] values = buffer.reserveValues(count);
+        for (int row = 0; row < count; row++) {
+            // Rounding the carry keeps the two terms from cancelling each other.
+            long lowerSum = lower[row] >> countBits;
+            long carry = (lowerSum + (1L << (lowerBits - 1))) >> lowerBits;
+            values[row] = (double) (upper[row] + carry) * radix + (double) (lowerSum - (carry << lowerBits));
+        }
+        return new WordFormat(countBits, scale, average).scaleEstimates(values, lower, count, type);
+    }
+}
