@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.functions.Kernel;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.TypeKind;
@@ -19,25 +20,42 @@ final class NumericKernels {
                 long high, long low, int scale, long otherHigh, long otherLow, int otherScale, Vector target, int row);
     }
 
-    static StrictKernel createArithmetic(Call call) {
+    static Kernel createArithmetic(Call call) {
         TypeKind kind = call.type().kind();
         boolean exact = kind != TypeKind.DOUBLE;
         return switch (call.function()) {
             case ADD -> exact ? createExact(Decimals::add) : createDouble(WordFunctions::addDoubles);
             case SUBTRACT -> exact ? createExact(Decimals::subtract) : createDouble(WordFunctions::subtractDoubles);
-            case MULTIPLY -> exact ? createExact(Decimals::multiply) : createDouble(WordFunctions::multiplyDoubles);
+            case MULTIPLY -> exact ? createMultiplication(call) : createDouble(WordFunctions::multiplyDoubles);
             case MOD -> exact ? createExact(Decimals::remainder) : createDoubleDivision((left, right) -> left % right);
             case DIVIDE ->
                 switch (kind) {
                     case DOUBLE -> createDoubleDivision((left, right) -> left / right);
                     case DECIMAL -> createExact(Decimals::divide);
-                    default -> NumericKernels::divideIntegers;
+                    default -> (StrictKernel) NumericKernels::divideIntegers;
                 };
             default -> throw new IllegalArgumentException(call.function() + " is not an arithmetic operator");
         };
     }
 
-    private static StrictKernel createExact(ExactOperation operation) {
+    /** Products of two words that need no rounding, such as a price times a volume, have a loop of their own. */
+private static Kernel createMultiplication(Call call) {
+Kernel general = createExact(Decimals::multiply);
+if (call.arguments().stream().mapToInt(argument -> argument.type().scale()).sum() != call.type().scale()) { return general; }
+return (arguments, rowCount, result) -> {
+double bound = MagnitudeBounds.computeBound(arguments[0], rowCount) * MagnitudeBounds.computeBound(arguments[1], rowCount);
+if (Double.isNaN(MagnitudeBounds.requireBelow(bound, MagnitudeBounds.getLimit(call.type())))) {
+general.computeBatch(arguments, rowCount, result);
+return;
+}
+long[] left = arguments[0].getWords();
+long[] right = arguments[1].getWords();
+for (int row = 0; row < rowCount; row++) { result.setWide(row, Math.multiplyHigh(left[row], right[row]), left[row] * right[row]); }
+VectorRows.mergeMarks(arguments, rowCount, result);
+};
+}
+
+private static StrictKernel createExact(ExactOperation operation) {
         return (arguments, row, result) -> {
             Vector left = arguments[0];
             Vector right = arguments[1];
