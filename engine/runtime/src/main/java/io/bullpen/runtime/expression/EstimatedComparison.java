@@ -50,7 +50,7 @@ final class EstimatedComparison implements ColumnReader {
     @FunctionalInterface
     private interface Estimator {
         /** Returns the intervals of a chunk, which the caller may overwrite. */
-        Intervals estimateRows(int firstRow, int count);
+        ValueIntervals estimateRows(int firstRow, int count);
     }
 
     EstimatedComparison(ExpressionScope scope, Call comparison, Supplier<Vector> resultBuffer) {
@@ -85,8 +85,8 @@ final class EstimatedComparison implements ColumnReader {
             operand.beginBatch(result);
         }
         int undecidedCount = 0;
-        for (int firstRow = 0; firstRow < rowCount; firstRow += Intervals.CAPACITY) {
-            int count = Math.min(Intervals.CAPACITY, rowCount - firstRow);
+        for (int firstRow = 0; firstRow < rowCount; firstRow += ValueIntervals.CAPACITY) {
+            int count = Math.min(ValueIntervals.CAPACITY, rowCount - firstRow);
             undecidedCount = decideRows(firstRow, count, result.getWords(), undecidedCount);
         }
         if (undecidedCount > 0) {
@@ -98,7 +98,7 @@ final class EstimatedComparison implements ColumnReader {
 
     /** Appends the undecided rows of a chunk to the {@code listedCount} in {@code rowBuffer}, and returns the total. */
     private int decideRows(int firstRow, int count, long[] conditions, int listedCount) {
-        Intervals differences = lesserSide.estimateRows(firstRow, count);
+        ValueIntervals differences = lesserSide.estimateRows(firstRow, count);
         differences.add(greaterSide.estimateRows(firstRow, count), -1);
         int[] undecidedRows = rowBuffer.get();
         int undecidedCount = listedCount;
@@ -135,7 +135,7 @@ final class EstimatedComparison implements ColumnReader {
                     call.arguments().stream().map(this::createEstimator).toList();
             return (firstRow, count) -> estimateCall(call, arguments, firstRow, count);
         }
-        Supplier<Intervals> buffer = borrower.bindBuffer(Intervals.class, Intervals::new);
+        Supplier<ValueIntervals> buffer = borrower.bindBuffer(ValueIntervals.class, ValueIntervals::new);
         if (expression instanceof Literal literal && literal.toValue() instanceof Number number) {
             double value = number.doubleValue();
             return (_, count) -> {
@@ -149,8 +149,8 @@ final class EstimatedComparison implements ColumnReader {
         return operands.getLast();
     }
 
-    private static Intervals estimateCall(Call call, List<Estimator> arguments, int firstRow, int count) {
-        Intervals result = arguments.getFirst().estimateRows(firstRow, count);
+    private static ValueIntervals estimateCall(Call call, List<Estimator> arguments, int firstRow, int count) {
+        ValueIntervals result = arguments.getFirst().estimateRows(firstRow, count);
         switch (call.function()) {
             case ADD -> result.add(arguments.getLast().estimateRows(firstRow, count), 1);
             case SUBTRACT -> result.add(arguments.getLast().estimateRows(firstRow, count), -1);
@@ -172,10 +172,10 @@ final class EstimatedComparison implements ColumnReader {
     /** A subexpression that the scope supplies, as estimates if it has them. */
     private final class Operand implements Estimator {
         private final ColumnReader column;
-        private final Supplier<Intervals> buffer;
+        private final Supplier<ValueIntervals> buffer;
         private @Nullable Estimates estimates;
 
-        Operand(ColumnReader column, Supplier<Intervals> buffer) {
+        Operand(ColumnReader column, Supplier<ValueIntervals> buffer) {
             this.column = column;
             this.buffer = buffer;
         }
@@ -189,7 +189,7 @@ final class EstimatedComparison implements ColumnReader {
         }
 
         @Override
-        public Intervals estimateRows(int firstRow, int count) {
+        public ValueIntervals estimateRows(int firstRow, int count) {
             if (estimates == null) {
                 buffer.get().loadColumn(column.read(), firstRow, count);
             } else {

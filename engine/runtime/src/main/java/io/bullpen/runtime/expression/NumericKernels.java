@@ -1,11 +1,11 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.functions.Kernel;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
+import io.bullpen.functions.Kernel;
 import io.bullpen.functions.StrictKernel;
 import io.bullpen.plan.expression.Call;
 import java.util.function.DoubleBinaryOperator;
@@ -39,23 +39,31 @@ final class NumericKernels {
     }
 
     /** Products of two words that need no rounding, such as a price times a volume, have a loop of their own. */
-private static Kernel createMultiplication(Call call) {
-Kernel general = createExact(Decimals::multiply);
-if (call.arguments().stream().mapToInt(argument -> argument.type().scale()).sum() != call.type().scale()) { return general; }
-return (arguments, rowCount, result) -> {
-double bound = MagnitudeBounds.computeBound(arguments[0], rowCount) * MagnitudeBounds.computeBound(arguments[1], rowCount);
-if (Double.isNaN(MagnitudeBounds.requireBelow(bound, MagnitudeBounds.getLimit(call.type())))) {
-general.computeBatch(arguments, rowCount, result);
-return;
-}
-long[] left = arguments[0].getWords();
-long[] right = arguments[1].getWords();
-for (int row = 0; row < rowCount; row++) { result.setWide(row, Math.multiplyHigh(left[row], right[row]), left[row] * right[row]); }
-VectorRows.mergeMarks(arguments, rowCount, result);
-};
-}
+    private static Kernel createMultiplication(Call call) {
+        Kernel general = createExact(Decimals::multiply);
+        if (call.arguments().stream()
+                        .mapToInt(argument -> argument.type().scale())
+                        .sum()
+                != call.type().scale()) {
+            return general;
+        }
+        return (arguments, rowCount, result) -> {
+            double bound = MagnitudeBounds.computeBound(arguments[0], rowCount)
+                    * MagnitudeBounds.computeBound(arguments[1], rowCount);
+            if (Double.isNaN(MagnitudeBounds.requireBelow(bound, MagnitudeBounds.getLimit(call.type())))) {
+                general.computeBatch(arguments, rowCount, result);
+                return;
+            }
+            long[] left = arguments[0].getWords();
+            long[] right = arguments[1].getWords();
+            for (int row = 0; row < rowCount; row++) {
+                result.setWide(row, Math.multiplyHigh(left[row], right[row]), left[row] * right[row]);
+            }
+            VectorRows.mergeMarks(arguments, rowCount, result);
+        };
+    }
 
-private static StrictKernel createExact(ExactOperation operation) {
+    private static StrictKernel createExact(ExactOperation operation) {
         return (arguments, row, result) -> {
             Vector left = arguments[0];
             Vector right = arguments[1];

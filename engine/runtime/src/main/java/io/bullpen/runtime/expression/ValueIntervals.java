@@ -11,7 +11,7 @@ import java.util.Arrays;
  * An interval around the exact value of each row of a chunk. Every loop has no branch, so the JIT compiler vectorizes
  * it. A center or radius of NaN means that nothing is known of the row, and every operation preserves that.
  */
-final class Intervals {
+final class ValueIntervals {
     /** The operands of an expression fit the L1 cache. */
     static final int CAPACITY = 512;
 
@@ -59,14 +59,14 @@ final class Intervals {
     }
 
     /** Adds {@code other} times {@code sign}, which is 1 or -1. */
-    void add(Intervals other, double sign) {
+    void add(ValueIntervals other, double sign) {
         for (int i = 0; i < count; i++) {
             centers[i] += sign * other.centers[i];
             radii[i] += other.radii[i];
         }
     }
 
-    void multiply(Intervals other) {
+    void multiply(ValueIntervals other) {
         for (int i = 0; i < count; i++) {
             radii[i] = radii[i] * (Math.abs(other.centers[i]) + other.radii[i]) + Math.abs(centers[i]) * other.radii[i];
             centers[i] *= other.centers[i];
@@ -74,7 +74,7 @@ final class Intervals {
     }
 
     /** The radius is infinite or NaN where the divisor may be 0. */
-    void divide(Intervals other) {
+    void divide(ValueIntervals other) {
         for (int i = 0; i < count; i++) {
             centers[i] /= other.centers[i];
         }
