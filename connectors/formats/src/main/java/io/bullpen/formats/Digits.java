@@ -31,10 +31,13 @@ public final class Digits {
 
     /** Writes a non-negative value without leading zeros, and returns the index after it. */
     static int putNumber(byte[] target, int index, long value) {
+        return putPadded(target, index, value, countDigits(value));
+    }
+
+    private static int countDigits(long value) {
         // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
         int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233) >>> 12;
-        return putPadded(
-                target, index, value, estimate + (int) ((Decimals.getPowerOfTen(estimate) - 1 - (value | 1)) >>> 63));
+        return estimate + (int) ((Decimals.getPowerOfTen(estimate) - 1 - (value | 1)) >>> 63);
     }
 
     /** Writes a non-negative value below {@code 10^width} as {@code width} digits, and returns the index after it. */
@@ -80,7 +83,29 @@ public final class Digits {
 
     /** Writes any decimal or integer, without an exponent. */
     public static int putWideDecimal(byte[] target, int index, Vector column, int row, int scale) {
-        BigDecimal value = Decimals.toBigDecimal(column.getHighWord(row), column.getWords()[row], scale);
-        return new ByteConstant(value.toPlainString()).copyTo(target, index);
+        long high = column.getHighWord(row);
+        long low = column.getWords()[row];
+        target[index] = '-';
+        int end = high < 0
+                ? putWideNumber(target, index + 1, low == 0 ? -high : ~high, -low, scale + 1)
+                : putWideNumber(target, index, high, low, scale + 1);
+        if (scale == 0) {
+            return end;
+        }
+        System.arraycopy(target, end - scale, target, end - scale + 1, scale);
+        target[end - scale] = '.';
+        return end + 1;
+    }
+
+    /** Writes a non-negative 128-bit value as at least {@code minWidth} digits, by long division in base 2^32. */
+    private static int putWideNumber(byte[] target, int index, long high, long low, int minWidth) {
+        if (high == 0 && low >= 0) {
+            return putPadded(target, index, low, Math.max(minWidth, countDigits(low)));
+        }
+        long middle = ((high % GROUP) << Integer.SIZE) | (low >>> Integer.SIZE);
+        long last = ((middle % GROUP) << Integer.SIZE) | Integer.toUnsignedLong((int) low);
+        long quotientLow = ((middle / GROUP) << Integer.SIZE) | (last / GROUP);
+        int next = putWideNumber(target, index, high / GROUP, quotientLow, minWidth - Long.BYTES);
+        return putPadded(target, next, last % GROUP, Long.BYTES);
     }
 }

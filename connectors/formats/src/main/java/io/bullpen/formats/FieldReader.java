@@ -1,5 +1,7 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.SqlType;
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.Column;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.RecordValues;
@@ -115,14 +117,14 @@ public final class FieldReader {
             throw InvalidRecordException.ofRange("a decimal of " + length + " bytes", target.getType());
         }
         if (length > Long.BYTES) {
-            storeBigDecimal(new BigDecimal(new BigInteger(source, first, length), scale), row);
-            return;
+            int lowStart = end - Long.BYTES;
+            long low = Long.reverseBytes(ByteReader.getLong(source, lowStart));
+            if (length >= 2 * Long.BYTES || !tryStoreWide(readBigEndian(source, first, lowStart), low, scale, row)) {
+                storeBigDecimal(new BigDecimal(new BigInteger(source, first, length), scale), row);
+            }
+        } else {
+            storeDecimal(readBigEndian(source, first, end), scale, row);
         }
-        long unscaled = source[first];
-        for (int index = first + 1; index < end; index++) {
-            unscaled = (unscaled << Byte.SIZE) | (source[index] & 0xFF);
-        }
-        storeDecimal(unscaled, scale, row);
     }
 
     /** Validates the UTF-8 text of this VARCHAR column. It becomes the value of {@code row} in {@link #finishRows}. */
@@ -151,7 +153,8 @@ public final class FieldReader {
             case DECIMAL -> {
                 if (number.isCompact()) {
                     storeDecimal(number.getUnscaled(), number.getScale(), row);
-                } else {
+                } else if (!number.fitsTwoWords()
+                        || !tryStoreWide(number.getUnscaledHigh(), number.getUnscaled(), number.getScale(), row)) {
                     storeBigDecimal(number.toBigDecimal(source), row);
                 }
             }
@@ -229,7 +232,28 @@ public final class FieldReader {
                 return;
             }
         }
-        storeBigDecimal(BigDecimal.valueOf(unscaled, scale), row);
+        if (!tryStoreWide(unscaled >> 63, unscaled, scale, row)) {
+            storeBigDecimal(BigDecimal.valueOf(unscaled, scale), row);
+        }
+    }
+
+    /** Stores a decimal of at most 38 digits without allocation. Returns false unless a DECIMAL column can hold it. */
+    private boolean tryStoreWide(long high, long low, int scale, int row) {
+        if (domain.kind != TypeKind.DECIMAL || scale < 0 || scale > SqlType.MAX_DECIMAL_PRECISION) {
+            return false;
+        }
+        Decimals.rescale(high, low, scale, target, row);
+        boolean inRange = target.getMark(row) == Vector.PRESENT;
+        clearNull(row);
+        return inRange;
+    }
+
+    private static long readBigEndian(byte[] source, int start, int end) {
+        long value = source[start];
+        for (int index = start + 1; index < end; index++) {
+            value = (value << Byte.SIZE) | (source[index] & 0xFF);
+        }
+        return value;
     }
 
     private void storeBigDecimal(BigDecimal value, int row) throws InvalidRecordException {

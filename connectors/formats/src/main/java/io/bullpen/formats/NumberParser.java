@@ -20,7 +20,12 @@ public final class NumberParser {
     /** True if the magnitude is {@code significand * 10^exponent}; otherwise only the text has the value. */
     private boolean compact;
 
+    /** The digits before the point if the number has no exponent and at most 18 digits on each side, or else -1. */
+    private long integerPart;
+
+    /** The digits on both sides of the point, modulo 2^64. */
     private long significand;
+
     private int exponent;
     private long accumulator;
 
@@ -34,6 +39,7 @@ public final class NumberParser {
         if (digitCount == 0 || (source[integerStart] == '0' && digitCount > 1)) {
             return -1;
         }
+        integerPart = digitCount <= Decimals.MAX_WORD_DIGITS ? accumulator : -1;
         exponent = 0;
         if (end < limit && source[end] == '.') {
             exponent = -readDigits(source, end + 1, limit);
@@ -41,6 +47,7 @@ public final class NumberParser {
                 return -1;
             }
             digitCount -= exponent;
+            integerPart = -exponent <= Decimals.MAX_WORD_DIGITS ? integerPart : -1;
         }
         significand = accumulator;
         compact = digitCount <= Decimals.MAX_WORD_DIGITS + 1 && significand >= 0;
@@ -50,6 +57,7 @@ public final class NumberParser {
                 return -1;
             }
             digitCount += exponentDigitCount;
+            integerPart = -1;
         }
         return digitCount <= MAX_DIGITS ? end : -1;
     }
@@ -57,6 +65,18 @@ public final class NumberParser {
     /** Returns true if {@link #getUnscaled} and {@link #getScale} describe the number. */
     boolean isCompact() {
         return compact;
+    }
+
+    /** Returns true if {@link #getUnscaledHigh}, {@link #getUnscaled} and {@link #getScale} describe the number. */
+    boolean fitsTwoWords() {
+        return integerPart >= 0;
+    }
+
+    long getUnscaledHigh() {
+        long power = Decimals.getPowerOfTen(getScale());
+        long carry = Long.compareUnsigned(significand, integerPart * power) < 0 ? 1 : 0;
+        long high = Math.multiplyHigh(integerPart, power) + carry;
+        return !negative ? high : significand == 0 ? -high : ~high;
     }
 
     long getUnscaled() {

@@ -51,6 +51,11 @@ public interface RecordFormat {
         return null;
     }
 
+    /** Returns the usual size of the varint that holds the length of a result: 1 below 64 bytes, and otherwise 2. */
+    default int getExpectedLengthBytes() {
+        return 1;
+    }
+
     /** Returns the schema that a consumer needs to read a result with {@code columns}, or null if it needs none. */
     default @Nullable String formatResultSchema(String name, List<Column> columns) {
         return null;

@@ -5,13 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the lengths of an {@link io.bullpen.data.EncodedRecords} record for a {@link RecordLoop}. Key and value each
- * start after one byte for their length, and are moved if it needs more. {@code start} is the index of the record.
+ * start after the bytes that their length is expected to take, and are moved if it differs. {@code start} is the index of the record.
  */
 final class RecordFraming {
     /** The body length, the lengths of key and value, a header, a terminator, and the bytes that a writer may change. */
     static final int MAX_BYTES = Integer.BYTES + 2 * ByteWriter.MAX_VARINT_BYTES + 1 + 2 * Long.BYTES;
 
     private static final int MAX_ONE_BYTE_VARINT = 63;
+    private static final int MAX_TWO_BYTE_VARINT = 8191;
 
     private RecordFraming() {}
 
@@ -24,14 +25,14 @@ final class RecordFraming {
         return getBodyStart(start) + 1;
     }
 
-    /** Returns the index of the value's first field. */
+    /** Returns the index after the key. */
     static int finishKey(byte[] bytes, int start, int keyEnd) {
-        return insertLength(bytes, getBodyStart(start), keyEnd) + 1;
+        return insertLength(bytes, beginKey(start), keyEnd, 1);
     }
 
-    /** Returns the index of the value's first field. */
+    /** Returns the index after the key. */
     static int putNullKey(byte[] bytes, int start) {
-        return ByteWriter.putVarint(bytes, getBodyStart(start), -1) + 1;
+        return ByteWriter.putVarint(bytes, getBodyStart(start), -1);
     }
 
     /** Writes the 4 to 8 low bytes of {@code header}, and changes no others. */
@@ -41,9 +42,9 @@ final class RecordFraming {
                 bytes, valueStart + length - Integer.BYTES, (int) (header >>> (Byte.SIZE * (length - Integer.BYTES))));
     }
 
-    /** Returns the index after the record. */
-    static int finishRecord(byte[] bytes, int start, int valueStart, int valueEnd) {
-        int end = insertLength(bytes, valueStart - 1, valueEnd);
+    /** Returns the index after the record. {@code lengthBytes} unused bytes precede {@code valueStart}. */
+    static int finishRecord(byte[] bytes, int start, int valueStart, int valueEnd, int lengthBytes) {
+        int end = insertLength(bytes, valueStart, valueEnd, lengthBytes);
         ByteWriter.putInt(bytes, start, end - getBodyStart(start));
         return end;
     }
@@ -52,15 +53,24 @@ final class RecordFraming {
         return start + Integer.BYTES;
     }
 
-    /** Puts the length of the bytes in {@code (index, end)} before them, and returns their new end. */
-    private static int insertLength(byte[] bytes, int index, int end) {
-        int length = end - index - 1;
-        if (length > MAX_ONE_BYTE_VARINT) {
-            int varintBytes = Math.ceilDiv(Integer.SIZE + 1 - Integer.numberOfLeadingZeros(length), 7);
-            System.arraycopy(bytes, index + 1, bytes, index + varintBytes, length);
-            return ByteWriter.putVarint(bytes, index, length) + length;
+    /** Replaces the {@code lengthBytes} bytes before {@code [start, end)} with its length, and returns its new end. */
+    private static int insertLength(byte[] bytes, int start, int end, int lengthBytes) {
+        int length = end - start;
+        if (lengthBytes == 1 && length <= MAX_ONE_BYTE_VARINT) {
+            bytes[start - 1] = (byte) (length << 1);
+            return end;
         }
-        bytes[index] = (byte) (length << 1);
-        return end;
+        if (lengthBytes == 2 && length > MAX_ONE_BYTE_VARINT && length <= MAX_TWO_BYTE_VARINT) {
+            bytes[start - 2] = (byte) ((length << 1) | 0x80);
+            bytes[start - 1] = (byte) (length >>> 6);
+            return end;
+        }
+        return moveAfterLength(bytes, start, length, start - lengthBytes);
+    }
+
+    private static int moveAfterLength(byte[] bytes, int start, int length, int lengthIndex) {
+        int varintBytes = Math.ceilDiv(Integer.SIZE + 1 - Integer.numberOfLeadingZeros(length), 7);
+        System.arraycopy(bytes, start, bytes, lengthIndex + varintBytes, length);
+        return ByteWriter.putVarint(bytes, lengthIndex, length) + length;
     }
 }

@@ -81,6 +81,7 @@ final class RecordLoopGenerator {
             Part part,
             List<Field> fields,
             int keyCount,
+            int lengthBytes,
             int headerLength,
             @Nullable Character terminator) {}
 
@@ -106,7 +107,7 @@ final class RecordLoopGenerator {
                         new Field(ClassDesc.of(writer.getClass().getName()), writer.type.kind(), writer.hasPrefix))
                 .toList();
         return LOOPS.getInstance(
-                new Shape(part, fields, keyCount, format.createHeader(0).length, format.getTerminator()));
+                new Shape(part, fields, keyCount, format.getExpectedLengthBytes(), format.createHeader(0).length, format.getTerminator()));
     }
 
     private void emitLoop() {
@@ -179,6 +180,7 @@ final class RecordLoopGenerator {
             code.iload(indexSlot);
             emitFraming("finishKey", CD_int, BYTES, CD_int, CD_int);
         }
+        code.loadConstant(shape.lengthBytes()).iadd();
         code.dup().istore(indexSlot).istore(valueStartSlot);
     }
 
@@ -208,7 +210,8 @@ final class RecordLoopGenerator {
                 code.iinc(indexSlot, 1);
             }
             code.aload(bytesSlot).iload(startSlot).iload(valueStartSlot).iload(indexSlot);
-            emitFraming("finishRecord", CD_int, BYTES, CD_int, CD_int, CD_int);
+            code.loadConstant(shape.lengthBytes());
+            emitFraming("finishRecord", CD_int, BYTES, CD_int, CD_int, CD_int, CD_int);
         }
         code.istore(startSlot);
     }

@@ -1,5 +1,7 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import java.time.LocalDate;
 
@@ -31,7 +33,9 @@ public final class TimestampFormatter {
             System.arraycopy(text, 0, target, index, DATE_LENGTH);
             return index + DATE_LENGTH;
         }
-        System.arraycopy(text, 0, target, index, SECOND_LENGTH);
+        ByteWriter.putLong(target, index, ByteReader.getLong(text, 0));
+        ByteWriter.putLong(target, index + Long.BYTES, ByteReader.getLong(text, Long.BYTES));
+        ByteWriter.putInt(target, index + 2 * Long.BYTES, ByteReader.getInt(text, 2 * Long.BYTES));
         int end = index + SECOND_LENGTH;
         if (precision > 0) {
             end = putField(

@@ -7,16 +7,17 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 
-/** Parses {@code yyyy-MM-dd[(T| )HH:mm[:ss[.fffffffff]][[ ](Z|UTC|(+|-)HH[[:]mm])]]}, and keeps the last date's value. */
+/** Parses {@code yyyy-MM-dd[(T| )HH:mm[:ss[.fffffffff]][[ ](Z|UTC|(+|-)HH[[:]mm])]]}, and keeps the last minute's value. */
 final class TimestampParser {
     private static final int DATE_LENGTH = "yyyy-MM-dd".length();
+    private static final int MINUTE_LENGTH = "yyyy-MM-ddTHH:mm".length();
     private static final int MAX_FRACTION_DIGITS = 9;
     private static final int MAX_OFFSET_SECONDS = ZoneOffset.MAX.getTotalSeconds();
 
     private static final int SECONDS_PER_DAY = 86_400;
 
-    private final byte[] cachedDate = LocalDate.EPOCH.toString().getBytes(StandardCharsets.US_ASCII);
-    private long cachedEpochDay;
+    private final byte[] cachedMinute = "1970-01-01T00:00".getBytes(StandardCharsets.US_ASCII);
+    private long cachedEpochSecond;
     private int start;
     private int index;
     private int end;
@@ -29,43 +30,44 @@ final class TimestampParser {
     long parseTimestamp(byte[] text, int textStart, int textEnd, EpochUnit unit) throws InvalidRecordException {
         start = textStart;
         end = textEnd;
-        long second = readDate(text) * SECONDS_PER_DAY;
+        if (end - start < MINUTE_LENGTH) {
+            long epochDay = readDate(text);
+            checkSyntax(index == end, text);
+            return unit.convertInstant(epochDay * SECONDS_PER_DAY, 0);
+        }
+        if (ByteReader.getLong(text, start) != ByteReader.getLong(cachedMinute, 0)
+                || ByteReader.getLong(text, start + Long.BYTES) != ByteReader.getLong(cachedMinute, Long.BYTES)) {
+            cacheMinute(text);
+        }
+        index = start + MINUTE_LENGTH;
+        long second = cachedEpochSecond;
         int nanoOfSecond = 0;
-        if (trySkip(text, 'T') || trySkip(text, ' ')) {
-            second += readHoursAndMinutes(text);
-            if (trySkip(text, ':')) {
-                second += readTwoDigits(text, 59);
-                nanoOfSecond = trySkip(text, '.') ? readFraction(text) : 0;
-            }
-            if (index < end && !trySkip(text, 'Z')) {
-                second -= readOffset(text);
-            }
+        if (trySkip(text, ':')) {
+            second += readTwoDigits(text, 59);
+            nanoOfSecond = trySkip(text, '.') ? readFraction(text) : 0;
+        }
+        if (index < end && !trySkip(text, 'Z')) {
+            second -= readOffset(text);
         }
         checkSyntax(index == end, text);
         return unit.convertInstant(second, nanoOfSecond);
     }
 
-    private long readDate(byte[] text) throws InvalidRecordException {
-        checkSyntax(end - start >= DATE_LENGTH, text);
-        int lastWord = DATE_LENGTH - Long.BYTES;
-        if (ByteReader.getLong(text, start) != ByteReader.getLong(cachedDate, 0)
-                || ByteReader.getLong(text, start + lastWord) != ByteReader.getLong(cachedDate, lastWord)) {
-            cacheDate(text);
-        }
-        index = start + DATE_LENGTH;
-        return cachedEpochDay;
+    private void cacheMinute(byte[] text) throws InvalidRecordException {
+        long epochDay = readDate(text);
+        checkSyntax(trySkip(text, 'T') || trySkip(text, ' '), text);
+        cachedEpochSecond = epochDay * SECONDS_PER_DAY + readHoursAndMinutes(text);
+        System.arraycopy(text, start, cachedMinute, 0, MINUTE_LENGTH);
     }
 
-    private void cacheDate(byte[] text) throws InvalidRecordException {
+    private long readDate(byte[] text) throws InvalidRecordException {
         index = start;
         int year = readTwoDigits(text, 99) * 100 + readTwoDigits(text, 99);
         try {
-            cachedEpochDay = LocalDate.of(year, readField(text, '-', 12), readField(text, '-', 31))
-                    .toEpochDay();
+            return LocalDate.of(year, readField(text, '-', 12), readField(text, '-', 31)).toEpochDay();
         } catch (DateTimeException _) {
             throw createSyntaxError(text);
         }
-        System.arraycopy(text, start, cachedDate, 0, DATE_LENGTH);
     }
 
     private int readOffset(byte[] text) throws InvalidRecordException {

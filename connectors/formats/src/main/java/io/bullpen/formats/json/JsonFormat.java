@@ -44,6 +44,11 @@ public final class JsonFormat implements RecordFormat {
         return '}';
     }
 
+    @Override
+    public int getExpectedLengthBytes() {
+        return 2;
+    }
+
     private static RecordParser createParser(Selection selection) {
         JsonScanner scanner = new JsonScanner();
         JsonValueReader root = new JsonValueReader(scanner, selection, 0);

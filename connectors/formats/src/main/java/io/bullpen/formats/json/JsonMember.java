@@ -46,6 +46,16 @@ final class JsonMember {
         problem = reader.readValue(row);
     }
 
+    /** Is {@link JsonValueReader#tryReadScalar} for the value of a name, which must equal this member's exactly. */
+    int tryReadScalar(long nameHash, byte[] source, int start, int end, int row) {
+        if (nameHash != exactNameHash) {
+            return -1;
+        }
+        match = EXACT;
+        problem = null;
+        return reader.tryReadScalar(source, start, end, row);
+    }
+
     /** Returns the problem of the value that counts, if any. */
     @Nullable
     InvalidRecordException finishObject(int row) {

@@ -60,29 +60,36 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
 
     private void readMembers(byte[] source, int end, int row) throws InvalidRecordException {
         int predictionIndex = 0;
+        int index = scanner.getIndex();
         while (true) {
             MemberPrediction prediction = predictions[predictionIndex];
-            int start = scanner.getIndex();
-            if (prediction.matchesInput(source, start, end)) {
-                scanner.setIndex(start + prediction.getLength());
-            } else if (scanner.readMemberName(predictionIndex == 0)) {
-                predictName(prediction, start);
+            if (prediction.matchesInput(source, index, end)) {
+                index += prediction.getLength();
             } else {
-                return;
+                scanner.setIndex(index);
+                if (!scanner.readMemberName(predictionIndex == 0)) {
+                    return;
+                }
+                predictName(prediction, index);
+                index = scanner.getIndex();
             }
             int code = prediction.getNameCode();
+            JsonMember[] candidates = code >= 0 ? membersByName[code] : NO_MEMBERS;
+            int next = candidates.length == 1
+                    ? candidates[0].tryReadScalar(prediction.getNameHash(), source, index, end, row)
+                    : -1;
+            index = next >= 0 ? next : readValue(candidates, prediction.getNameHash(), index, row);
             if (code >= 0) {
-                readValue(membersByName[code], prediction.getNameHash(), row);
                 predictionIndex = (code + 1) * PREDICTIONS_PER_NAME;
-            } else {
-                scanner.readValue(depth);
-                predictionIndex += (predictionIndex + 1) % PREDICTIONS_PER_NAME == 0 ? 0 : 1;
+            } else if ((predictionIndex + 1) % PREDICTIONS_PER_NAME != 0) {
+                predictionIndex++;
             }
         }
     }
 
-    private void readValue(JsonMember[] candidates, long nameHash, int row) throws InvalidRecordException {
-        int start = scanner.getIndex();
+    /** Returns the index after the value at {@code start}. */
+    private int readValue(JsonMember[] candidates, long nameHash, int start, int row) throws InvalidRecordException {
+        scanner.setIndex(start);
         for (JsonMember candidate : candidates) {
             scanner.setIndex(start);
             candidate.offerValue(nameHash, row);
@@ -90,6 +97,7 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
         if (scanner.getIndex() == start) {
             scanner.readValue(depth);
         }
+        return scanner.getIndex();
     }
 
     private void predictName(MemberPrediction prediction, int start) {

@@ -207,18 +207,7 @@ final class JsonScanner {
     /** Advances to the next quote or backslash, and returns it. */
     private int skipLiteralText() throws InvalidRecordException {
         while (true) {
-            while (end - index >= Long.BYTES) {
-                long word = ByteReader.getLong(source, index);
-                long stops = Utf8.findEqual(word, '"')
-                        | Utf8.findEqual(word, '\\')
-                        | Utf8.findBelow(word, ' ')
-                        | (word & Utf8.HIGH_BITS);
-                if (stops != 0) {
-                    index += Long.numberOfTrailingZeros(stops) >>> 3;
-                    break;
-                }
-                index += Long.BYTES;
-            }
+            index = skipAsciiText(source, index, end);
             int next = peekByte();
             if (next == '"' || next == '\\') {
                 return next;
@@ -227,6 +216,23 @@ final class JsonScanner {
                 throw createSyntaxError("a closing quote or an escape");
             }
             index = next < 0x80 ? index + 1 : Utf8.skipSequence(source, index, end);
+        }
+    }
+
+    /** Returns the index of the first quote, backslash, control character or non-ASCII byte, or else {@code end}. */
+    static int skipAsciiText(byte[] source, int start, int end) {
+        for (int index = start; ; index += Long.BYTES) {
+            // The zeros that extend the last word are control characters.
+            long word = end - index >= Long.BYTES
+                    ? ByteReader.getLong(source, index)
+                    : ByteReader.getPartialLong(source, index, end - index);
+            long stops = Utf8.findEqual(word, '"')
+                    | Utf8.findEqual(word, '\\')
+                    | Utf8.findBelow(word, ' ')
+                    | (word & Utf8.HIGH_BITS);
+            if (stops != 0) {
+                return index + (Long.numberOfTrailingZeros(stops) >>> 3);
+            }
         }
     }
 
