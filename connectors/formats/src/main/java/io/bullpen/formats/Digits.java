@@ -4,7 +4,6 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
-import java.math.BigDecimal;
 
 /** Converts decimal digits eight at a time. A write may change up to 7 bytes after the index that it returns. */
 public final class Digits {

@@ -1,10 +1,10 @@
 package io.bullpen.formats;
 
-import io.bullpen.data.SqlType;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.Column;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.RecordValues;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import java.math.BigDecimal;

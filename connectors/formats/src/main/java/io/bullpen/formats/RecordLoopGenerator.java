@@ -106,8 +106,13 @@ final class RecordLoopGenerator {
                 .map(writer ->
                         new Field(ClassDesc.of(writer.getClass().getName()), writer.type.kind(), writer.hasPrefix))
                 .toList();
-        return LOOPS.getInstance(
-                new Shape(part, fields, keyCount, format.getExpectedLengthBytes(), format.createHeader(0).length, format.getTerminator()));
+        return LOOPS.getInstance(new Shape(
+                part,
+                fields,
+                keyCount,
+                format.getExpectedLengthBytes(),
+                format.createHeader(0).length,
+                format.getTerminator()));
     }
 
     private void emitLoop() {

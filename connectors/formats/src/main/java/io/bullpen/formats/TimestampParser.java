@@ -64,7 +64,8 @@ final class TimestampParser {
         index = start;
         int year = readTwoDigits(text, 99) * 100 + readTwoDigits(text, 99);
         try {
-            return LocalDate.of(year, readField(text, '-', 12), readField(text, '-', 31)).toEpochDay();
+            return LocalDate.of(year, readField(text, '-', 12), readField(text, '-', 31))
+                    .toEpochDay();
         } catch (DateTimeException _) {
             throw createSyntaxError(text);
         }

@@ -15,10 +15,17 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A dataflow and the reports of the tasks of its latest generation. */
-public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, ClusterStatus status) {
+/** A dataflow and the reports of the tasks of its latest generation. It caches what all its queries have in common. */
+public final class DataflowProgress {
     /** Late or rejected records are reported once they are more than one in this many. */
     private static final int RECORDS_PER_TOLERATED_LOSS = 100;
+
+    private final DataflowEntry dataflow;
+    private final List<TaskStatus> tasks;
+    private final ClusterStatus status;
+    private @Nullable List<PartitionStatus> partitions;
+    private @Nullable State state;
+    private @Nullable List<String> exclusions;
 
     /** What a dataflow is doing. */
     public enum State {
@@ -30,11 +37,36 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, C
         FAILED
     }
 
+    public DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, ClusterStatus status) {
+        this.dataflow = dataflow;
+        this.tasks = tasks;
+        this.status = status;
+    }
+
     public static DataflowProgress of(DataflowEntry dataflow, ClusterStatus status) {
         return new DataflowProgress(dataflow, status.listTasks(dataflow), status);
     }
 
+    public DataflowEntry dataflow() {
+        return dataflow;
+    }
+
+    public List<TaskStatus> tasks() {
+        return tasks;
+    }
+
+    public ClusterStatus status() {
+        return status;
+    }
+
     public State getState() {
+        if (state == null) {
+            state = computeState();
+        }
+        return state;
+    }
+
+    private State computeState() {
         Generation generation = dataflow.generation();
         if (dataflow.error() != null) {
             return State.FAILED;
@@ -86,6 +118,13 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, C
 
     /** Describes the recent source records that reach no query, unless they are few. */
     List<String> describeExcludedRecords() {
+        if (exclusions == null) {
+            exclusions = computeExclusions();
+        }
+        return exclusions;
+    }
+
+    private List<String> computeExclusions() {
         List<RecentOutcomes> outcomes =
                 listPartitions().stream().map(PartitionStatus::outcomes).toList();
         RecordCounts counts =
@@ -107,18 +146,21 @@ public record DataflowProgress(DataflowEntry dataflow, List<TaskStatus> tasks, C
     }
 
     public List<PartitionStatus> listPartitions() {
-        return tasks.stream()
-                .flatMap(task -> task.partitions().stream())
-                .sorted(Comparator.comparingInt(PartitionStatus::partition))
-                .toList();
+        if (partitions == null) {
+            partitions = tasks.stream()
+                    .flatMap(task -> task.partitions().stream())
+                    .sorted(Comparator.comparingInt(PartitionStatus::partition))
+                    .toList();
+        }
+        return partitions;
     }
 
     /** Returns the partitions whose watermark is the table watermark. */
     public List<PartitionStatus> listBlockingPartitions() {
-        List<PartitionStatus> partitions = listPartitions();
-        long watermarkNanos =
-                partitions.stream().mapToLong(PartitionStatus::watermarkNanos).reduce(Long.MAX_VALUE, Math::min);
-        return partitions.stream()
+        long watermarkNanos = listPartitions().stream()
+                .mapToLong(PartitionStatus::watermarkNanos)
+                .reduce(Long.MAX_VALUE, Math::min);
+        return listPartitions().stream()
                 .filter(partition -> partition.watermarkNanos() == watermarkNanos)
                 .toList();
     }

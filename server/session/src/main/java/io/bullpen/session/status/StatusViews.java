@@ -20,8 +20,10 @@ import io.bullpen.session.value.ResultTableBuilder;
 import io.bullpen.session.value.ValueText;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -94,10 +96,15 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
     }
 
     private List<QueryProgress> listQueryProgress() {
+        Map<Integer, DataflowProgress> progressByDataflow = new HashMap<>();
         return CatalogLookup.listCurrentQueries(catalog).stream()
                 .sorted(Comparator.comparing(entry -> entry.query().name()))
                 .map(entry -> new QueryProgress(
-                        catalog, entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status)))
+                        catalog,
+                        entry,
+                        progressByDataflow.computeIfAbsent(
+                                entry.dataflowId(),
+                                _ -> DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status))))
                 .toList();
     }
 
