@@ -65,11 +65,11 @@ final class KafkaLogReader implements LogReader {
     private final Timer leaderCheckTimer = MonotonicTime.INSTANCE.timer(LEADER_CHECK_MILLIS);
     private final Set<Node> brokersWithRecords = new HashSet<>();
 
-    KafkaLogReader(BrokerSession session, ReceiveArena arena, ReadReplicas replicas) {
+    KafkaLogReader(BrokerSession session, ReceiveArena arena, ReadReplicas replicas, long maxThrottleMillis) {
         this.replicas = replicas;
         this.session = session;
         this.arena = arena;
-        client = new FetchClient(session);
+        client = new FetchClient(session, maxThrottleMillis);
     }
 
     @Override

@@ -252,9 +252,9 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
-    public LogReader openReader() {
+    public LogReader openReader(long maxThrottleMillis) {
         ReceiveArena arena = new ReceiveArena();
-        return new KafkaLogReader(openSession(arena), arena, new ReadReplicas(configuration.originals()));
+        return new KafkaLogReader(openSession(arena), arena, new ReadReplicas(configuration.originals()), maxThrottleMillis);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import io.bullpen.environment.log.LogException.Reason;
+import static io.bullpen.kafka.TestCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,6 +105,16 @@ class QuotaTest {
             assertThat(writer.getThrottleMillis()).isGreaterThan(1_000_000);
             log.awaitCommits(List.of("lease")).join();
             assertThat(log.listOffsets("lease").join()).containsExactly(new OffsetRange(0, 3));
+        }
+    }
+
+    @Test
+    void failsAReaderThatMayNotWait() throws Exception {
+        LogPartition partition = cluster.createPartition("scanned");
+        try (var log = openThrottledService("consumer_byte_rate", 10);
+                LogReader reader = log.openReader(10_000)) {
+            log.openAppender().join().append(List.of(encodeValues(partition, List.of("x".repeat(60_000))))).join();
+            assertFails(reader.fetch(List.of(new PartitionFetch(partition, null, 0, 1000)), 0), Reason.UNAVAILABLE, "consumer_byte_rate");
         }
     }
 

@@ -97,8 +97,8 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
-    public LogReader openReader() {
-        return new Reader();
+    public LogReader openReader(long maxThrottleMillis) {
+        return new Reader(maxThrottleMillis);
     }
 
     @Override
@@ -154,6 +154,11 @@ final class SimulatedLogClient implements LogService {
 
     private final class Reader implements LogReader {
         private long throttleEndMillis = Long.MIN_VALUE;
+        private long remainingThrottleMillis;
+
+        Reader(long maxThrottleMillis) {
+            remainingThrottleMillis = maxThrottleMillis;
+        }
 
         @Override
         public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
@@ -177,6 +182,10 @@ final class SimulatedLogClient implements LogService {
 
         private CompletableFuture<Void> awaitQuota() {
             long delayMillis = log.drawThrottleMillis();
+            remainingThrottleMillis -= delayMillis;
+            if (remainingThrottleMillis < 0) {
+return sendCommand(() -> { throw new LogException(LogException.Reason.UNAVAILABLE, "a quota delays reading", null); });
+            }
             if (delayMillis > 0) {
                 throttleEndMillis = simulator.getElapsedMillis() + delayMillis;
             }

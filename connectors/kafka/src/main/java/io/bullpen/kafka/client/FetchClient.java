@@ -26,6 +26,7 @@ public final class FetchClient {
     private static final int MAX_BACKOFF_MILLIS = 10_000;
 
     private final BrokerSession session;
+    private final long maxThrottleMillis;
 
     /** A broker refuses a whole response that exceeds the rest of a quota, so a large one could be refused forever. */
     private long maxResponseBytes = Integer.MAX_VALUE;
@@ -34,7 +35,13 @@ public final class FetchClient {
     public record PartitionId(Uuid topicId, int index) {}
 
     public FetchClient(BrokerSession session) {
+        this(session, Long.MAX_VALUE);
+    }
+
+    /** A refused fetch fails once quotas have delayed {@code session} by more than {@code maxThrottleMillis} in all. */
+    public FetchClient(BrokerSession session, long maxThrottleMillis) {
         this.session = session;
+        this.maxThrottleMillis = maxThrottleMillis;
     }
 
     /** Appends {@code partition} to {@code request}, and returns its entry. */
@@ -49,12 +56,16 @@ public final class FetchClient {
         return entry;
     }
 
-    /** Returns an answer for each requested partition, however long a quota delays it. */
+    /** Returns an answer for each requested partition. */
     public Map<PartitionId, PartitionData> fetchPartitions(Map<Node, FetchRequestData> requests) {
         Map<PartitionId, PartitionData> answers = new HashMap<>();
         Map<Node, FetchRequestData> pending = new LinkedHashMap<>(requests);
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
         for (int refusalCount = 0; !pending.isEmpty(); refusalCount++) {
+            if (refusalCount > 0 && session.getClient().getThrottle().getTotalMillis() > maxThrottleMillis) {
+                throw new LogException(LogException.Reason.UNAVAILABLE,
+                        "a Kafka quota delays reading by more than %d ms; raise consumer_byte_rate or request_percentage, or try again later".formatted(maxThrottleMillis), null);
+            }
             if (refusalCount > 1) {
                 // Refused requests count towards a request quota, whose delay is at most a second however high the rate
                 // is.

@@ -46,7 +46,12 @@ public interface LogService extends AutoCloseable {
      */
     CompletableFuture<Void> awaitCommits(List<String> transactionalIds);
 
-    LogReader openReader();
+    default LogReader openReader() {
+        return openReader(Long.MAX_VALUE);
+    }
+
+    /** Returns a reader whose fetches fail once quotas have delayed them by more than {@code maxThrottleMillis} in all. */
+    LogReader openReader(long maxThrottleMillis);
 
     /** Returns the access to the schema registries of the topics. */
     RegistryTransport getRegistryTransport();

@@ -49,8 +49,8 @@ public final class RoutingLogService implements LogService {
 
     /** Returns a reader. A fetch that reads a remote topic must read no other topic. */
     @Override
-    public LogReader openReader() {
-        return new RoutingReader();
+    public LogReader openReader(long maxThrottleMillis) {
+        return new RoutingReader(maxThrottleMillis);
     }
 
     @Override
@@ -118,7 +118,12 @@ public final class RoutingLogService implements LogService {
 
     private final class RoutingReader implements LogReader {
         private final Map<LogService, LogReader> readers = new LinkedHashMap<>();
+        private final long maxThrottleMillis;
         private boolean closed;
+
+        RoutingReader(long maxThrottleMillis) {
+            this.maxThrottleMillis = maxThrottleMillis;
+        }
 
         @Override
         public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
@@ -146,7 +151,7 @@ public final class RoutingLogService implements LogService {
             return closed
                     ? CompletableFuture.failedFuture(
                             new LogException(LogException.Reason.UNAVAILABLE, "the reader is closed", null))
-                    : readers.computeIfAbsent(log, LogService::openReader).fetch(requests, maxWaitMillis);
+                    : readers.computeIfAbsent(log, _ -> log.openReader(maxThrottleMillis)).fetch(requests, maxWaitMillis);
         }
 
         private static List<PartitionFetch> replaceTopic(List<PartitionFetch> requests, String address, String name) {

@@ -24,6 +24,9 @@ final class TopicScanner {
     /** An open transaction hides the records after its first, and a statement waits only briefly for it. */
     private static final int MAX_EMPTY_FETCHES = 20;
 
+    /** Statements run one at a time, so one that waits for a quota would also block those that reduce the load. */
+    private static final int MAX_THROTTLE_MILLIS = 10_000;
+
     private final StreamEntry stream;
     private final LogReader reader;
     private final RegistryTransport registry;
@@ -79,7 +82,7 @@ final class TopicScanner {
             List<OffsetRange> ranges,
             Vector[] columns,
             Visitor visitor) {
-        LogReader reader = log.openReader();
+        LogReader reader = log.openReader(MAX_THROTTLE_MILLIS);
         TopicScanner scanner =
                 new TopicScanner(stream, reader, log.getRegistryTransport(), executor, ranges, columns, visitor);
         scanner.fetchRemaining();

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.session.lookup.CatalogLookup;
@@ -26,6 +27,17 @@ class BrokerLimitTest extends ClusterFixture {
         assertThat(getGenerationNumber()).isEqualTo(generation);
         simulator.runFor(80_000);
         assertOutputEqualsReference();
+    }
+
+    @Test
+    void failsAStatementThatAQuotaWouldMakeBlockTheOthers() {
+        startCluster("1 h");
+        runFeed(10_000);
+
+        log.throttleClients(3_600_000, 60_000);
+
+        assertThatThrownBy(() -> execute("CREATE QUERY second AS " + TOTALS)).hasStackTraceContaining("quota");
+        execute("CREATE TABLE lookup (name VARCHAR PRIMARY KEY)");
     }
 
     @Test
