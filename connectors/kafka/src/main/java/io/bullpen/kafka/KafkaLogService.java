@@ -254,7 +254,8 @@ public final class KafkaLogService implements LogService {
     @Override
     public LogReader openReader(long maxThrottleMillis) {
         ReceiveArena arena = new ReceiveArena();
-        return new KafkaLogReader(openSession(arena), arena, new ReadReplicas(configuration.originals()), maxThrottleMillis);
+        return new KafkaLogReader(
+                openSession(arena), arena, new ReadReplicas(configuration.originals()), maxThrottleMillis);
     }
 
     @Override

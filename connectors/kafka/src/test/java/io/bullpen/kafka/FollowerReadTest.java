@@ -43,7 +43,8 @@ class FollowerReadTest {
             LogPartition partition = new LogPartition("trades", 0);
             LogAppender appender = cluster.log.openAppender().join();
             ReadReplicas replicas = new ReadReplicas(Map.of("client.rack", "zone-2"));
-            try (LogReader reader = new KafkaLogReader(cluster.openSession(), new ReceiveArena(), replicas, Long.MAX_VALUE)) {
+            try (LogReader reader =
+                    new KafkaLogReader(cluster.openSession(), new ReceiveArena(), replicas, Long.MAX_VALUE)) {
                 appender.append(List.of(encodeValues(partition, List.of("first"))))
                         .join();
                 // A leader refers readers only to a follower that is in sync.

@@ -1,11 +1,11 @@
 package io.bullpen.kafka;
 
-import io.bullpen.environment.log.LogException.Reason;
 import static io.bullpen.kafka.TestCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.broker.BrokerSettings;
+import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogWriter;
@@ -113,8 +113,14 @@ class QuotaTest {
         LogPartition partition = cluster.createPartition("scanned");
         try (var log = openThrottledService("consumer_byte_rate", 10);
                 LogReader reader = log.openReader(10_000)) {
-            log.openAppender().join().append(List.of(encodeValues(partition, List.of("x".repeat(60_000))))).join();
-            assertFails(reader.fetch(List.of(new PartitionFetch(partition, null, 0, 1000)), 0), Reason.UNAVAILABLE, "consumer_byte_rate");
+            log.openAppender()
+                    .join()
+                    .append(List.of(encodeValues(partition, List.of("x".repeat(60_000)))))
+                    .join();
+            assertFails(
+                    reader.fetch(List.of(new PartitionFetch(partition, null, 0, 1000)), 0),
+                    Reason.UNAVAILABLE,
+                    "consumer_byte_rate");
         }
     }
 

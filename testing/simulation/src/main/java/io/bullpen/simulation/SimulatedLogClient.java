@@ -184,7 +184,9 @@ final class SimulatedLogClient implements LogService {
             long delayMillis = log.drawThrottleMillis();
             remainingThrottleMillis -= delayMillis;
             if (remainingThrottleMillis < 0) {
-return sendCommand(() -> { throw new LogException(LogException.Reason.UNAVAILABLE, "a quota delays reading", null); });
+                return sendCommand(() -> {
+                    throw new LogException(LogException.Reason.UNAVAILABLE, "a quota delays reading", null);
+                });
             }
             if (delayMillis > 0) {
                 throttleEndMillis = simulator.getElapsedMillis() + delayMillis;

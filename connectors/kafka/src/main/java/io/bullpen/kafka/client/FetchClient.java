@@ -63,8 +63,11 @@ public final class FetchClient {
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
         for (int refusalCount = 0; !pending.isEmpty(); refusalCount++) {
             if (refusalCount > 0 && session.getClient().getThrottle().getTotalMillis() > maxThrottleMillis) {
-                throw new LogException(LogException.Reason.UNAVAILABLE,
-                        "a Kafka quota delays reading by more than %d ms; raise consumer_byte_rate or request_percentage, or try again later".formatted(maxThrottleMillis), null);
+                throw new LogException(
+                        LogException.Reason.UNAVAILABLE,
+                        "a Kafka quota delays reading by more than %d ms; raise consumer_byte_rate or request_percentage, or try again later"
+                                .formatted(maxThrottleMillis),
+                        null);
             }
             if (refusalCount > 1) {
                 // Refused requests count towards a request quota, whose delay is at most a second however high the rate

@@ -1,33 +1,19 @@
 package io.bullpen.faults.process;
 
-import io.bullpen.faults.history.KafkaClients;
 import io.bullpen.faults.history.RecordedFeed;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.apache.kafka.common.quota.ClientQuotaAlteration;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.jspecify.annotations.Nullable;
 
 /** Injects faults into randomly chosen nodes. */
 record FaultInjector(
         TestCluster cluster, Sandbox sandbox, RecordedFeed feed, RandomGenerator random, Consumer<String> log) {
     static final int FLAP_COUNT = 10;
-
-    /** The byte quotas are below what the standard queries need. */
-    private static final int FETCH_BYTES_PER_TRADE = 25;
-
-    private static final int PRODUCE_BYTES_PER_TRADE = 100;
-
-    /** Twice the interval over which a broker measures a rate. */
-    private static final Duration QUOTA_DURATION = Duration.ofSeconds(22);
 
     @FunctionalInterface
     private interface NodeFault {
@@ -80,10 +66,9 @@ record FaultInjector(
                 feed.suspendPartition(random.nextInt(feed.getPartitionCount()));
                 yield feed::resumePartition;
             }
-            case FETCH_QUOTA -> applyQuota("consumer_byte_rate", cluster.getRatePerBroker() * FETCH_BYTES_PER_TRADE);
-            case PRODUCE_QUOTA ->
-                applyQuota("producer_byte_rate", cluster.getRatePerBroker() * PRODUCE_BYTES_PER_TRADE);
-            case REQUEST_QUOTA -> applyQuota("request_percentage", 1);
+            case FETCH_QUOTA -> new QuotaInjector(cluster, log).limitFetches();
+            case PRODUCE_QUOTA -> new QuotaInjector(cluster, log).limitWrites();
+            case REQUEST_QUOTA -> new QuotaInjector(cluster, log).limitRequests();
             case FILL_BROKER_DISK -> fillDisk(cluster.getBrokerWithOwnDisk());
             case ISOLATE_WORKER -> cutLinks(worker, cluster.listNodes());
             case ISOLATE_LEADER -> cutLinks(leader, cluster.listNodes());
@@ -109,26 +94,6 @@ record FaultInjector(
         Repair restart = first.kill();
         Thread.sleep(random.nextInt(400, 1500));
         return restart.andThen(second.kill());
-    }
-
-    private Repair applyQuota(String name, long limit) throws InterruptedException {
-        setQuota(name, (double) limit);
-        Thread.sleep(QUOTA_DURATION);
-        return () -> setQuota(name, null);
-    }
-
-    /** A null {@code limit} removes the quota. The test's own clients have other IDs. */
-    private void setQuota(String name, @Nullable Double limit) {
-        var change = new ClientQuotaAlteration(
-                new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "bullpen")),
-                List.of(new ClientQuotaAlteration.Op(name, limit)));
-        try (var admin = new KafkaClients(cluster.getBootstrapServers()).createAdmin()) {
-            admin.alterClientQuotas(List.of(change))
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
-        }
     }
 
     /** Kafka exits when it cannot write its only log directory. */

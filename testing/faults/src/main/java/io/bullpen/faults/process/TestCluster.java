@@ -71,11 +71,6 @@ final class TestCluster implements Closeable {
         return bootstrapServers.toString();
     }
 
-    /** Returns the trades per second of which each broker leads the partitions. */
-    long getRatePerBroker() {
-        return Math.ceilDiv(options.rate, BROKER_COUNT);
-    }
-
     List<String> listSqlUrls() {
         return coordinators.stream()
                 .map(coordinator -> "postgresql://bullpen@%s/bullpen?%s"

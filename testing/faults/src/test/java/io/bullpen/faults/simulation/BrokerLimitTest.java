@@ -1,7 +1,7 @@
 package io.bullpen.faults.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.session.lookup.CatalogLookup;
 import org.junit.jupiter.api.Test;
