@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -22,6 +24,11 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private final String commitAction;
     private ProducerIdentity producer;
     private boolean epochUsed;
+
+/** Holds the sequence numbers of the open transaction, and is null between transactions. */
+private @Nullable BatchSender sender;
+
+private final Set<LogPartition> openPartitions = new HashSet<>();
     private Set<LogPartition> lastPartitions = Set.of();
 
     /** The session's count of disconnects when all of {@link #lastPartitions} were last known to have leaders. */
@@ -35,6 +42,12 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
         commitAction = "commit a transaction of \"%s\"".formatted(transactionalId);
         coordinator = new TransactionCoordinatorClient(session, transactionalId);
         producer = coordinator.initializeProducer();
+    }
+
+    @Override
+    public CompletableFuture<?> append(List<RecordChunk> chunks) {
+        BatchSet batches = encoder.encodeChunks(chunks);
+        return submitPrepared(() -> writePart(batches, /* hasSeveralParts= */ true)).whenComplete((_, _) -> batches.close());
     }
 
     @Override
@@ -57,12 +70,16 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
         return session.getClient().getThrottle().getWriteDelayMillis();
     }
 
-    private <T> CompletableFuture<T> submitTransaction(Supplier<T> transaction) {
+    private <T> CompletableFuture<T> submitPrepared(Supplier<T> write) {
         CompletableFuture<?> lastPreparation = preparation;
-        CompletableFuture<T> result = submitWrite(commitAction, () -> {
+        return submitWrite(commitAction, () -> {
             lastPreparation.join();
-            return transaction.get();
+            return write.get();
         });
+    }
+
+    private <T> CompletableFuture<T> submitTransaction(Supplier<T> transaction) {
+        CompletableFuture<T> result = submitPrepared(transaction);
         // The caller does not wait for the next epoch. The next commit reports a failure to obtain it.
         preparation = session.submitOperation(commitAction, this::prepareTransaction);
         return result;
@@ -77,22 +94,39 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     }
 
     private Map<LogPartition, OffsetRange> writeTransaction(BatchSet batches) {
-        Set<LogPartition> partitions = Set.copyOf(batches.getBatches().keySet());
+        Map<LogPartition, OffsetRange> offsets = writePart(batches, /* hasSeveralParts= */ false);
         // The coordinator refuses to commit a transaction without partitions.
+        if (sender != null) {
+            sender = null;
+            lastPartitions = Set.copyOf(openPartitions);
+            openPartitions.clear();
+            knownDisconnectCount = session.getDisconnectCount();
+            endTransaction();
+        }
+        return offsets;
+    }
+
+    private Map<LogPartition, OffsetRange> writePart(BatchSet batches, boolean hasSeveralParts) {
+        Set<LogPartition> partitions = Set.copyOf(batches.getBatches().keySet());
         if (partitions.isEmpty()) {
             return Map.of();
         }
         session.getClient().awaitWriteQuota();
-        producer = coordinator.adaptTimeout(producer);
-        if (producer.legacyProtocol() || session.getMetadata().getBrokerCount() > 1) {
-            beginTransaction(partitions);
+        if (sender == null) {
+            producer = coordinator.adaptTimeout(producer, hasSeveralParts);
+            if (addsPartitions()) {
+                beginTransaction(partitions);
+            }
+            sender = new BatchSender(session, producer, encoder::limitBatchBytes);
+        } else if (addsPartitions() && !openPartitions.containsAll(partitions)) {
+            coordinator.addPartitions(producer, partitions);
         }
-        Map<LogPartition, OffsetRange> offsets =
-                new BatchSender(session, producer, encoder::limitBatchBytes).sendBatches(batches.getBatches());
-        lastPartitions = partitions;
-        knownDisconnectCount = session.getDisconnectCount();
-        endTransaction();
-        return offsets;
+        openPartitions.addAll(partitions);
+        return sender.sendBatches(batches.getBatches());
+    }
+
+    private boolean addsPartitions() {
+        return producer.legacyProtocol() || session.getMetadata().getBrokerCount() > 1;
     }
 
     /**

@@ -216,6 +216,21 @@ class KafkaLogServiceTest {
     }
 
     @Test
+    void commitsOrAbortsAllPartsOfATransaction() {
+        LogPartition partition = cluster.createPartition("parts");
+        LogWriter writer = log.openWriter("parts").join();
+        commitValue(writer, partition, "whole").join();
+        appendPart(writer, partition, "first");
+        appendPart(writer, partition, "second");
+        commitValue(writer, partition, "third").join();
+        appendPart(writer, partition, "only");
+        writer.commit(List.of()).join();
+        appendPart(writer, partition, "aborted");
+        commitValue(log.openWriter("parts").join(), partition, "successor").join();
+        assertThat(cluster.readValues(partition)).containsExactly("whole", "first", "second", "third", "only", "successor");
+    }
+
+    @Test
     void failsFencedWriters() {
         LogPartition partition = cluster.createPartition("fencing");
         LogWriter first = log.openWriter("fenced").join();
@@ -347,4 +362,10 @@ class KafkaLogServiceTest {
         }
         return values;
     }
+
+private static void appendPart(LogWriter writer, LogPartition partition, String value) {
+ByteWriter records = new ByteWriter();
+EncodedRecords.appendRecord(records, null, ByteSlice.ofUtf8(value));
+writer.append(List.of(new RecordChunk(partition, records.toSlice()))).join();
+}
 }

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * once {@link #isFull} is true.
  */
 public final class StringDictionary {
-    private static final int FULL_ENTRY_COUNT = 1 << 21;
+    private static final long BYTES_PER_ENTRY = 16;
     private static final int FULL_BYTE_COUNT = 32 << 20;
 
     /** A few frequent strings must not collide, because each collision is a mispredicted branch for many rows. */
@@ -113,8 +113,13 @@ public final class StringDictionary {
     }
 
     public boolean isFull() {
-        return size >= FULL_ENTRY_COUNT || bytes.getLength() >= FULL_BYTE_COUNT;
-    }
+        return exceeds(FULL_BYTE_COUNT);
+}
+
+/** Returns true if the strings, or the arrays with an element per entry, have reached about {@code byteCount}. */
+public boolean exceeds(long byteCount) {
+return Math.max(size * BYTES_PER_ENTRY, bytes.getLength()) >= byteCount;
+}
 
     /** Returns the array that holds all entries, followed by at least 8 readable bytes. Adding an entry may replace it. */
     public byte[] getBytes() {

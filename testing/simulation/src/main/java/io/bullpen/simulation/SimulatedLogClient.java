@@ -247,7 +247,12 @@ final class SimulatedLogClient implements LogService {
         }
 
         @Override
-        public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
+public CompletableFuture<?> append(List<RecordChunk> chunks) {
+return sendRequest(() -> appendChunks(chunks));
+}
+
+@Override
+public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
             return awaitThrottle(getThrottleMillis())
                     .thenCompose(_ -> writeTransaction(chunks))
                     .whenComplete(

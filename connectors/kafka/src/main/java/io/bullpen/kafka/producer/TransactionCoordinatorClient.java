@@ -51,7 +51,7 @@ public final class TransactionCoordinatorClient {
     private static final int TRANSACTION_TIMEOUT_MILLIS = 60_000;
 
     /** Kafka's default {@code transaction.max.timeout.ms}. */
-    private static final int THROTTLED_TIMEOUT_MILLIS = 900_000;
+    private static final int RAISED_TIMEOUT_MILLIS = 900_000;
 
     /**
      * The last epoch in which a transaction begins. Before Kafka 4.3, a transaction that exhausts the epochs can block
@@ -66,7 +66,7 @@ public final class TransactionCoordinatorClient {
     private final @Nullable String transactionalId;
     private @Nullable Node coordinator;
     private int transactionTimeoutMillis = TRANSACTION_TIMEOUT_MILLIS;
-    private int throttledTimeoutMillis = THROTTLED_TIMEOUT_MILLIS;
+    private int raisedTimeoutMillis = RAISED_TIMEOUT_MILLIS;
 
     public TransactionCoordinatorClient(BrokerSession session, @Nullable String transactionalId) {
         this.session = session;
@@ -148,18 +148,18 @@ public final class TransactionCoordinatorClient {
     }
 
     /**
-     * Raises the transaction timeout once a quota has delayed a write of this process. A large transaction would
-     * otherwise time out, and so would its repetition after the recovery.
+     * Raises the transaction timeout if the transaction {@code hasSeveralParts}, or once a quota has delayed a write of this
+ * process. It could otherwise time out, and so would its repetition after the recovery.
      */
-    public ProducerIdentity adaptTimeout(ProducerIdentity producer) {
-        while (throttledTimeoutMillis > transactionTimeoutMillis
-                && session.getClient().hasWriteQuota()) {
+    public ProducerIdentity adaptTimeout(ProducerIdentity producer, boolean hasSeveralParts) {
+        while (raisedTimeoutMillis > transactionTimeoutMillis
+                && (hasSeveralParts || session.getClient().hasWriteQuota())) {
             try {
-                ProducerIdentity next = incrementEpoch(producer, throttledTimeoutMillis);
-                transactionTimeoutMillis = throttledTimeoutMillis;
+                ProducerIdentity next = incrementEpoch(producer, raisedTimeoutMillis);
+                transactionTimeoutMillis = raisedTimeoutMillis;
                 return skipLastEpochs(next);
             } catch (InvalidTxnTimeoutException _) {
-                throttledTimeoutMillis /= 2;
+                raisedTimeoutMillis /= 2;
             }
         }
         return producer;

@@ -42,7 +42,7 @@ final class GraphBuilder {
     private final StageList stages;
     private final RowCounter computedRows = new RowCounter();
     private final GraphProfiler profiler = new GraphProfiler();
-    private final List<OutputBuffers> openOutputs = new ArrayList<>();
+    private final OutputCollector outputs;
     private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
@@ -73,6 +73,7 @@ final class GraphBuilder {
             PageStore pages,
             @Nullable GraphParts previous) {
         memory = new GraphMemory(pages);
+outputs = new OutputCollector(pages);
         this.plan = plan;
         this.referenceRows = referenceRows;
         this.taskIndex = taskIndex;
@@ -101,7 +102,7 @@ final class GraphBuilder {
                 taskCount,
                 scan,
                 stages.getStages(),
-                openOutputs,
+                outputs,
                 computedRows,
                 profiler,
                 memory,
@@ -333,6 +334,6 @@ final class GraphBuilder {
     }
 
     private OutputBuffers addBuffers(StandingQuery query, int firstOutput, int outputCount) {
-        return new OutputBuffers(query.id(), firstOutput, outputCount, openOutputs);
+        return new OutputBuffers(query.id(), firstOutput, outputCount, outputs);
     }
 }

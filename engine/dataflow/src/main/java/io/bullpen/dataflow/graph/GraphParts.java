@@ -21,7 +21,7 @@ record GraphParts(
         int taskCount,
         SourceScan scan,
         List<Stage> stages,
-        List<OutputBuffers> openOutputs,
+        OutputCollector outputs,
         RowCounter computedRows,
         GraphProfiler profiler,
         GraphMemory memory,

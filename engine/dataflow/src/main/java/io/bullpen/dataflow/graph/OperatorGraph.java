@@ -141,10 +141,7 @@ public final class OperatorGraph implements TaskGraph {
     private StageOutput finishStage(int stageIndex, Step step) {
         Stage stage = parts.stages().get(stageIndex);
         stage.finishStep(step);
-        List<OutputChunk> chunks = new ArrayList<>();
-        // A query's errors may arise in any stage.
-        parts.openOutputs().forEach(output -> output.drainChunks(chunks));
-        parts.openOutputs().clear();
+        List<PagedChunk> chunks = parts.outputs().takeChunks();
         return new StageOutput(
                 stage.getExchanges().takeMessages(),
                 chunks,

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import java.util.Arrays;
@@ -13,12 +14,12 @@ final class OutputBuffers {
     private final List<StepBuffer> buffers;
     private final ByteWriter[] writers;
     private final int[] rowCounts;
-    private final List<OutputBuffers> openOutputs;
-    private boolean open;
+    private final OutputCollector collector;
+private boolean open;
+private long reportedCapacity;
 
-    /** Creates buffers that add themselves to {@code openOutputs} when they next need a {@link #drainChunks}. */
-    OutputBuffers(int queryId, int firstOutput, int outputCount, List<OutputBuffers> openOutputs) {
-        this.openOutputs = openOutputs;
+OutputBuffers(int queryId, int firstOutput, int outputCount, OutputCollector collector) {
+this.collector = collector;
         this.queryId = queryId;
         this.firstOutput = firstOutput;
         buffers = Stream.generate(StepBuffer::new).limit(outputCount).toList();
@@ -26,11 +27,11 @@ final class OutputBuffers {
         rowCounts = new int[outputCount];
     }
 
-    /** Returns the writer of each output. The caller reports what it appends to {@link #addRowCount}. */
+    /** Returns the writer of each output. The caller reports what it appends to {@link #addRowCount} and {@link #finishAppending}. */
     ByteWriter[] openWriters() {
         if (!open) {
             open = true;
-            openOutputs.add(this);
+            collector.addOpenOutput(this);
             Arrays.setAll(writers, index -> buffers.get(index).getWriter());
         }
         return writers;
@@ -40,16 +41,32 @@ final class OutputBuffers {
         rowCounts[index] += rowCount;
     }
 
-    void drainChunks(List<TaskGraph.OutputChunk> chunks) {
+    /** Ends the use of the writers that {@link #openWriters} returned. */
+    void finishAppending() {
+        long length = 0;
+        long grownBytes = -reportedCapacity;
+        for (ByteWriter writer : writers) {
+            length += writer.getLength();
+            grownBytes += writer.getArray().length;
+        }
+        reportedCapacity += grownBytes;
+        collector.onAppended(this, length, grownBytes);
+    }
+
+    /** Moves the records to {@code chunks}, and returns the capacity that the buffers had. */
+    long drainChunks(PageStore store, List<PagedChunk> chunks) {
+        long capacity = reportedCapacity;
+        reportedCapacity = 0;
 
         for (int index = 0; index < writers.length; index++) {
             ByteSlice records = buffers.get(index).takeBytes();
             if (rowCounts[index] > 0) {
-                chunks.add(new TaskGraph.OutputChunk(queryId, firstOutput + index, rowCounts[index], records));
+                chunks.add(new PagedChunk(queryId, firstOutput + index, rowCounts[index], store.addPage(records)));
             }
         }
         Arrays.fill(writers, null);
         Arrays.fill(rowCounts, 0);
         open = false;
+return capacity;
     }
 }

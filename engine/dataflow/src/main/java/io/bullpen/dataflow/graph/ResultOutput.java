@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.Arrays;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.exchange.Router;
@@ -57,17 +58,21 @@ final class ResultOutput implements BatchConsumer {
 
     @Override
     public void acceptBatch(int rowCount) {
-        ByteWriter[] writers = buffers.openWriters();
         if (shared != null && shared.tryBeginBatch(rowCount)) {
             int[] partitions = assignPartitions(RowMask.listAllRows(), rowCount, rowCount);
-            shared.appendRecords(rowCount, partitions, writers);
+            shared.appendRecords(rowCount, partitions, buffers.openWriters());
+buffers.finishAppending();
             return;
         }
         SelectedRows selection = sizeLimit.removeOversizedRows(errorFreeRows.selectRows(rowCount), errorListener);
-        int count = selection.count();
-        int[] rows = selection.rows();
-        int[] partitions = assignPartitions(rows, count, rowCount);
-        encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, count, partitions, writers);
+        for (int start = 0; start < selection.count(); ) {
+            int end = sizeLimit.findSliceEnd(selection, start);
+            int[] rows = start == 0 ? selection.rows() : Arrays.copyOfRange(selection.rows(), start, end);
+            int[] partitions = assignPartitions(rows, end - start, rowCount);
+            encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, end - start, partitions, buffers.openWriters());
+            buffers.finishAppending();
+            start = end;
+        }
     }
 
     /** Counts the first {@code count} of {@code rows} in {@code buffers}, and returns their partitions if there are several. */

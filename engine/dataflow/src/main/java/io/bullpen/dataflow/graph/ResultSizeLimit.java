@@ -14,13 +14,22 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Enforces {@link StandingQuery#MAX_RESULT_STRING_BYTES}. Kafka would refuse a larger record in every replay. */
+/** Enforces {@link StandingQuery#MAX_RESULT_STRING_BYTES}. Kafka would refuse a larger record in every replay. It also
+ * divides a batch of large rows into slices, which are encoded one at a time. */
 final class ResultSizeLimit {
-    private final BoundColumns strings;
+    private static final long MAX_UNSLICED_BYTES = 8 << 20;
+private static final long SLICE_BYTES = 1 << 20;
+private static final int FIELD_BYTES = 16;
+
+/** An estimate of a row without its strings. */
+private final long fixedRowBytes;
+
+private final BoundColumns strings;
     private int[] keptRows = {};
 
     ResultSizeLimit(PhysicalOperator.Output plan, InputBinder input) {
         strings = new BoundColumns(listStrings(plan), input);
+fixedRowBytes = plan.query().plan().columns().stream().mapToInt(column -> column.name().length() + FIELD_BYTES).sum();
     }
 
     /** Returns the keys and columns that count toward the limit. */
@@ -32,11 +41,25 @@ final class ResultSizeLimit {
 
     /** Returns false if the dictionaries alone show that every row of the current batch is within the limit. */
     boolean canBeExceeded() {
-        long maxBytes = 0;
-        for (Vector column : strings.readVectors()) {
-            maxBytes += column.getDictionary().getMaxLength();
+        return getMaxStringBytes() > StandingQuery.MAX_RESULT_STRING_BYTES;
+    }
+
+    /** Returns false if the dictionaries alone show that {@code rowCount} rows of the current batch are one slice. */
+    boolean mayNeedSlices(int rowCount) {
+        return rowCount * (fixedRowBytes + getMaxStringBytes()) > MAX_UNSLICED_BYTES;
+    }
+
+    /** Returns the index in {@code selection} at which the slice that begins at {@code start} ends. */
+    int findSliceEnd(SelectedRows selection, int start) {
+        if (!mayNeedSlices(selection.count() - start)) {
+            return selection.count();
         }
-        return maxBytes > StandingQuery.MAX_RESULT_STRING_BYTES;
+        Vector[] columns = strings.readVectors();
+        int end = start;
+        for (long byteCount = 0; byteCount < SLICE_BYTES && end < selection.count(); end++) {
+            byteCount += fixedRowBytes + countBytes(columns, selection.rows()[end]);
+        }
+        return end;
     }
 
     /** Returns the rows of {@code selection} that are within the limit, and reports the others. */
@@ -56,6 +79,14 @@ final class ResultSizeLimit {
             }
         }
         return new SelectedRows(keptRows, keptCount);
+    }
+
+    private long getMaxStringBytes() {
+        long maxBytes = 0;
+        for (Vector column : strings.readVectors()) {
+            maxBytes += column.getDictionary().getMaxLength();
+        }
+        return maxBytes;
     }
 
     private static long countBytes(Vector[] columns, int row) {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.Optional;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.QueryException;
@@ -23,10 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class StateFileReader {
     private static final int MAX_HEADER_BYTES = 1024;
 
-    private final PageList file;
+    private final PageList file = new PageList();
     private final Map<String, NodeState> previousStates;
     private final Map<String, NodeState> states = new LinkedHashMap<>();
     private long offset;
+private int remainingEntryCount;
+private @Nullable String openNodeId;
 
     private record Extent(PageList file, long offset, int length) {
         ByteSlice readBytes() {
@@ -100,30 +103,58 @@ final class StateFileReader {
         }
     }
 
-    private StateFileReader(PageList file, Map<String, NodeState> previousStates) {
-        this.file = file;
+    /** Takes over the states in the same task's previous file, and releases each once this file has superseded it. */
+    StateFileReader(Map<String, NodeState> previousStates) {
         this.previousStates = previousStates;
     }
 
-    /** Returns the state of each node in {@code file}, by node ID, given those in the same task's previous file. */
-    static Map<String, NodeState> readFile(PageList file, Map<String, NodeState> previousStates) {
-        return new StateFileReader(file, previousStates).readSections();
+    void addPage(Page page) {
+        file.addPage(page);
+        readEntries(MAX_HEADER_BYTES);
     }
 
-    private Map<String, NodeState> readSections() {
-        while (offset < file.getLength()) {
-            checkVersion(readHeader(ByteReader::readVarint));
-            for (int remainingCount = readHeader(ByteReader::readVarintAsInt); remainingCount > 0; remainingCount--) {
-                readEntry();
-            }
-        }
+    /** Returns the state of each node in the file, by node ID. */
+    Map<String, NodeState> finishFile() {
+        readEntries(1);
+        closeNode();
+        previousStates.values().forEach(NodeState::release);
+        file.release();
         return states;
     }
 
-    private void readEntry() {
-        String nodeId = readHeader(ByteReader::readString);
-        int kind = readHeader(ByteReader::readByte);
-        Extent content = skipExtent(readHeader(ByteReader::readInt));
+    /** Reads the entries that have arrived, as long as {@code minBytes} remain. */
+    private void readEntries(int minBytes) {
+        while (file.getLength() - offset >= minBytes) {
+            if (remainingEntryCount == 0) {
+                checkVersion(readHeader(ByteReader::readVarint));
+                remainingEntryCount = readHeader(ByteReader::readVarintAsInt);
+                continue;
+            }
+            long entryOffset = offset;
+            String nodeId = readHeader(ByteReader::readString);
+            int kind = readHeader(ByteReader::readByte);
+            Extent content = skipExtent(readHeader(ByteReader::readInt));
+            if (offset > file.getLength()) {
+                offset = entryOffset;
+                return;
+            }
+            addEntry(nodeId, kind, content);
+            remainingEntryCount--;
+        }
+    }
+
+    private void closeNode() {
+        if (openNodeId != null) {
+            Objects.requireNonNull(states.get(openNodeId)).retain();
+            Optional.ofNullable(previousStates.remove(openNodeId)).ifPresent(NodeState::release);
+        }
+    }
+
+    private void addEntry(String nodeId, int kind, Extent content) {
+        if (!nodeId.equals(openNodeId)) {
+            closeNode();
+            openNodeId = nodeId;
+        }
         NodeState previous = previousStates.getOrDefault(nodeId, new NodeState());
         NodeState state = states.computeIfAbsent(nodeId, _ -> new NodeState());
         if (kind == StateFileWriter.DIRECTORY) {

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.HashMap;
+import io.bullpen.dataflow.memory.Page;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.memory.PageList;
@@ -7,17 +9,21 @@ import java.util.Map;
 
 /** The state in one task's consecutive state files. It keeps only the parts that no later file has superseded. */
 public final class StoredState {
-    private Map<String, StateFileReader.NodeState> states = Map.of();
+    private Map<String, StateFileReader.NodeState> states = new HashMap<>();
+private StateFileReader reader = new StateFileReader(states);
     private int fileCount;
 
-    /** Adds the next file, takes over the caller's references to it, and returns this state. */
-    public StoredState addFile(PageList file) {
-        Map<String, StateFileReader.NodeState> previous = states;
-        states = StateFileReader.readFile(file, previous);
-        states.values().forEach(StateFileReader.NodeState::retain);
-        previous.values().forEach(StateFileReader.NodeState::release);
-        file.release();
-        fileCount++;
+    /** Adds the next part of the current file, takes over the caller's reference to it, and returns this state. */
+public StoredState addPage(Page page) {
+reader.addPage(page);
+return this;
+}
+
+/** Ends the current file, and returns this state. */
+public StoredState finishFile() {
+states = reader.finishFile();
+reader = new StateFileReader(states);
+fileCount++;
         return this;
     }
 

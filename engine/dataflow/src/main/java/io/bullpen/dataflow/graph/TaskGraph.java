@@ -82,7 +82,12 @@ public interface TaskGraph {
      * @param computedRowCount the input rows of frames, windows and result encoders, once per operator
      * @param loadedBytes the most evicted state that an operator has loaded at a time
      */
-    record StageOutput(List<ByteSlice> messages, List<OutputChunk> chunks, long computedRowCount, long loadedBytes) {}
+    record StageOutput(List<ByteSlice> messages, List<PagedChunk> chunks, long computedRowCount, long loadedBytes) {
+/** Returns all chunks in memory, and releases their pages. */
+public List<OutputChunk> takeChunks() {
+return chunks.stream().map(PagedChunk::takeChunk).toList();
+}
+}
 
     /** Rows for one result partition of a query, or for its error output, in the layout of {@code EncodedRecords}. */
     record OutputChunk(int queryId, int output, int rowCount, ByteSlice records) {}

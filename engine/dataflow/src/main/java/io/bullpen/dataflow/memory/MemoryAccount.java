@@ -35,7 +35,11 @@ public final class MemoryAccount {
             return threadShareBytes;
         }
 
-        public long getReservedBytes() {
+        public long getLimitBytes() {
+return limitBytes;
+}
+
+public long getReservedBytes() {
             return reservedBytes;
         }
 

@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of one task, and its {@link MemoryAccount.Reservation}. Only that task's thread calls it. */
 public final class PageStore implements AutoCloseable {
-    /** Pages may use this fraction of a thread's share even if state has to be evicted, and may overdraw by as much. */
+    /** Pages may use this fraction of a thread's share even if state has to be evicted. */
     private static final int GUARANTEED_DIVISOR = 4;
+
+/** While the disk is full, pages may exceed the account by this fraction of its limit. */
+private static final int OVERDRAFT_DIVISOR = 2;
 
     private final MemoryAccount.Reservation reservation;
     private final DiskAccount disk;
@@ -46,10 +49,18 @@ public final class PageStore implements AutoCloseable {
 
     /** Takes ownership of {@code bytes}, which are needed soon. They stay in memory if the account has room. */
     public Page addPage(ByteSlice bytes) {
-        int capacity = bytes.array().length;
-        boolean granted =
+        return placeBytes(bytes, bytes.array().length);
+}
+
+/** Is {@link #addPage(ByteSlice)} for one of several slices that fill an array, such as a message. */
+public Page addSlice(ByteSlice bytes) {
+return placeBytes(bytes, bytes.length());
+}
+
+private Page placeBytes(ByteSlice bytes, int capacity) {
+boolean granted =
                 memoryBytes + capacity <= guaranteedBytes || reservation.getFreeBytes() >= capacity + guaranteedBytes;
-        return granted ? createMemoryPage(bytes) : addColdPage(bytes);
+        return granted ? createMemoryPage(bytes, capacity) : addColdPage(bytes);
     }
 
     /**
@@ -66,13 +77,12 @@ public final class PageStore implements AutoCloseable {
         } catch (IOException failure) {
             disk.recordFailure(failure);
         }
-        if (memoryBytes > reservation.getThreadShareBytes() + guaranteedBytes
-                && reservation.getFreeBytes() < -guaranteedBytes) {
+        if (memoryBytes > reservation.getThreadShareBytes() && -reservation.getFreeBytes() > reservation.getLimitBytes() / OVERDRAFT_DIVISOR) {
             throw new UncheckedIOException(new IOException(
                     "neither the memory nor the disk at %s has room for %d more bytes; add disk space or workers"
                             .formatted(disk.getDirectory(), bytes.length())));
         }
-        return createMemoryPage(ByteSlice.of(bytes.copyBytes()));
+        return createMemoryPage(ByteSlice.of(bytes.copyBytes()), bytes.length());
     }
 
     @Override
@@ -88,8 +98,7 @@ public final class PageStore implements AutoCloseable {
         }
     }
 
-    private Page createMemoryPage(ByteSlice bytes) {
-        int capacity = bytes.array().length;
+    private Page createMemoryPage(ByteSlice bytes, int capacity) {
         addMemoryBytes(capacity);
         return new Page.MemoryPage(bytes, () -> addMemoryBytes(-capacity));
     }

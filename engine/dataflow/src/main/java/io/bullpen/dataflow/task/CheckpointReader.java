@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.data.ByteReader;
+import java.util.concurrent.atomic.AtomicLong;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteSlice;
@@ -19,7 +21,10 @@ import java.util.function.Consumer;
 /** Reads the state files of one task over one connection, because all tasks of a cluster connect at the same time. */
 final class CheckpointReader {
 
-    private final TaskContext context;
+    /** Is small, because a short delta keeps its whole page after the snapshots around it have been superseded. */
+private static final int PAGE_BYTES = 32 << 10;
+
+private final TaskContext context;
     private final LogReader reader;
     private final String topic;
 
@@ -46,11 +51,9 @@ final class CheckpointReader {
         for (Checkpoint.IndexFile index : checkpoint.indexFiles()) {
             int entry = task - firstTask;
             if (entry < index.taskCount()) {
-                return readFile(index.file()).thenApply(contents -> {
-                    ByteSlice bytes = contents.readBytes(0, Integer.MAX_VALUE);
-                    contents.release();
-                    return StateIndex.decodeIndex(bytes).taskStates().get(entry);
-                });
+                ByteWriter contents = new ByteWriter();
+return readFile(index.file(), part -> contents.writeBytes(part.array(), part.offset(), part.length()))
+.thenApply(_ -> StateIndex.decodeIndex(contents.toSlice()).taskStates().get(entry));
             }
             firstTask += index.taskCount();
         }
@@ -61,36 +64,41 @@ final class CheckpointReader {
         StoredState contents = new StoredState();
         CompletableFuture<Void> previous = CompletableFuture.allOf();
         for (Checkpoint.StateFile file : files) {
-            previous = previous.thenCompose(_ -> readFile(file)).thenAcceptAsync(contents::addFile, context.scope());
+            previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, contents))).thenRunAsync(contents::finishFile, context.scope());
         }
         return previous.thenApply(_ -> contents);
     }
 
-    private CompletableFuture<PageList> readFile(Checkpoint.StateFile file) {
-        PageList state = new PageList();
+    private void addPages(ByteSlice part, StoredState contents) {
+for (ByteReader source = new ByteReader(part); source.getRemaining() > 0; ) {
+byte[] bytes = source.readBytes(Math.min(PAGE_BYTES, source.getRemaining())).copyBytes();
+contents.addPage(context.pages().addPage(ByteSlice.of(bytes)));
+}
+}
+
+private CompletableFuture<Void> readFile(Checkpoint.StateFile file, Consumer<ByteSlice> partConsumer) {
+AtomicLong byteCount = new AtomicLong();
         LogPartition partition = new LogPartition(topic, file.partition());
         Consumer<RecordCursor> visitor = record -> {
             ByteSlice key = record.getKey();
             if (key != null && key.decodeUtf8().equals(file.name())) {
                 ByteWriter payload = new ByteWriter(Math.max(0, record.getValueLength()));
                 StoredFormat.CHECKPOINT.decodeRecord(record, payload);
-                state.addPage(context.pages().addPage(payload.toSlice()));
+                byteCount.addAndGet(payload.getLength());
+partConsumer.accept(payload.toSlice());
             }
         };
         return PartitionScanner.scanRange(reader, context.scope(), partition, file.offsets(), file.byteCount(), visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
-                .thenApplyAsync(
-                        _ -> {
-                            if (state.getLength() != file.byteCount()) {
+                .thenRun(() -> {
+                            if (byteCount.get() != file.byteCount()) {
                                 throw new QueryException(
                                         SqlState.DATA_CORRUPTED,
                                         "state file %s in %s has %d bytes, expected %d"
                                                 .formatted(
-                                                        file.name(), partition, state.getLength(), file.byteCount()));
+                                                        file.name(), partition, byteCount.get(), file.byteCount()));
                             }
-                            return state;
-                        },
-                        context.scope());
+                            });
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.dataflow.graph.ErrorOutput;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -31,7 +32,7 @@ final class OutputCounter {
         this.clock = clock;
     }
 
-    void countChunk(TaskGraph.OutputChunk chunk) {
+    void countChunk(PagedChunk chunk) {
         if (chunk.output() != StandingQuery.ERROR_OUTPUT) {
             results.mergeLong(chunk.queryId(), chunk.rowCount(), Long::sum);
             return;
@@ -41,7 +42,7 @@ final class OutputCounter {
         if (last == null || clock.getElapsedMillis() - last.sampledMillis() >= ERROR_SAMPLE_MILLIS) {
             errorSamples.put(
                     chunk.queryId(),
-                    new ErrorSample(ErrorOutput.readFirstReason(chunk.records()), clock.getElapsedMillis()));
+                    new ErrorSample(ErrorOutput.readFirstReason(chunk.records().readBytes()), clock.getElapsedMillis()));
         }
     }
 

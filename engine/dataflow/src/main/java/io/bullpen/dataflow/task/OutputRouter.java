@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
@@ -29,27 +30,13 @@ final class OutputRouter {
         committed = context.generation().recovery().outputs();
     }
 
-    /** Returns one parcel for each task that receives a part of {@code output}, of the step up to {@code end}. */
-    List<Parcel> buildParcels(TaskGraph.StageOutput output, Position end, Catalog catalog) {
-        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = groupByWriter(output.chunks(), end, catalog);
-        List<Parcel> parcels = new ArrayList<>();
-        for (int receiver = 0; receiver < context.getTaskCount(); receiver++) {
-            ByteSlice rows = output.messages().get(receiver);
-            List<TaskGraph.OutputChunk> chunks = chunksByWriter.getOrDefault(receiver, List.of());
-            if (rows.length() > 0 || !chunks.isEmpty()) {
-                parcels.add(new Parcel(context.id().index(), receiver, rows, chunks));
-            }
-        }
-        return parcels;
-    }
-
-    private Map<Integer, List<TaskGraph.OutputChunk>> groupByWriter(
-            List<TaskGraph.OutputChunk> chunks, Position end, Catalog catalog) {
-        if (writersByQuery.size() > catalog.queries().size()) {
+    /** Returns what this task has to send of {@code output}, of the step up to {@code end}. */
+OutgoingParcels routeOutput(TaskGraph.StageOutput output, Position end, Catalog catalog) {
+if (writersByQuery.size() > catalog.queries().size()) {
             writersByQuery.keySet().retainAll(catalog.queries().keySet());
         }
-        Map<Integer, List<TaskGraph.OutputChunk>> chunksByWriter = new HashMap<>();
-        for (TaskGraph.OutputChunk chunk : chunks) {
+        var outgoing = new OutgoingParcels(context.id().index(), output.messages(), context.getSettings().maxStepBytes());
+for (PagedChunk chunk : output.chunks()) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
             // No step spans a committed position or an output start, so a step is written whole or not at all.
@@ -57,10 +44,12 @@ final class OutputRouter {
                     && end.isAbove(Position.atTime(entry.outputStartNanos()))
                     && (failure.isEmpty() || end.isAbove(failure.get().getPosition(chunk.output())))) {
                 int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
-                chunksByWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(chunk);
-            }
-        }
-        return chunksByWriter;
+                outgoing.addChunk(writer, chunk);
+} else {
+chunk.records().release();
+}
+}
+return outgoing;
     }
 
     private int[] getWriters(StandingQuery query) {

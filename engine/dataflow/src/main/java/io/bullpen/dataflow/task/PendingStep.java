@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.graph.PagedChunk;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
@@ -17,12 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class PendingStep {
     private final TaskMessage.StepStart announcement;
     private final Step interval;
-    private final List<Parcel> receivedOutput = new ArrayList<>();
+    private final SortedMap<Integer, List<PagedChunk>> chunksBySender = new TreeMap<>();
     private final PageList state = new PageList();
     private List<SourcePoint> replayPoints = List.of();
 
-    /** The input of the next stage by sender, or null until it has arrived. Stage 0 needs none. */
-    private @Nullable List<ByteSlice> stageInputs = List.of();
+    /** The input of the next stage by sender. Stage 0 needs none. */
+private List<ByteSlice> stageInputs = List.of();
+
+private boolean hasAllInputs = true;
+private @Nullable OutgoingParcels outgoing;
 
     private int nextStage;
     private long receivedBytes;
@@ -41,16 +48,20 @@ final class PendingStep {
         return interval;
     }
 
-    /** Takes what the last stage that ran has produced for this task, in all tasks. */
-    void addParcels(List<Parcel> parcels, int taskCount) {
-        stageInputs = new ArrayList<>(Collections.nCopies(taskCount, ByteSlice.EMPTY));
-        for (Parcel parcel : parcels) {
-            stageInputs.set(parcel.sender(), parcel.rows());
-            if (!parcel.chunks().isEmpty()) {
-                receivedOutput.add(new Parcel(parcel.sender(), parcel.receiver(), ByteSlice.EMPTY, parcel.chunks()));
+    /** Takes one round of what the last stage that ran has produced for this task, in all tasks. */
+    void addRound(TaskMessage.Bundle bundle, int taskCount, PageStore store) {
+        if (bundle.round() == 0) {
+            stageInputs = new ArrayList<>(Collections.nCopies(taskCount, ByteSlice.EMPTY));
+            bundle.parcels().forEach(parcel -> stageInputs.set(parcel.sender(), parcel.rows()));
+        }
+        for (Parcel parcel : bundle.parcels()) {
+            for (TaskGraph.OutputChunk chunk : parcel.chunks()) {
+                chunksBySender.computeIfAbsent(parcel.sender(), _ -> new ArrayList<>())
+                        .add(new PagedChunk(chunk.queryId(), chunk.output(), chunk.rowCount(), store.addSlice(chunk.records())));
             }
         }
-        receivedBytes += Parcel.countBytes(parcels);
+        hasAllInputs = !bundle.continued();
+        receivedBytes += Parcel.countBytes(bundle.parcels());
     }
 
     /** Returns the index of the stage that runs next. The sink counts as the last stage. */
@@ -59,28 +70,32 @@ final class PendingStep {
     }
 
     boolean hasAllInputs() {
-        return stageInputs != null;
+        return hasAllInputs;
     }
 
     List<ByteSlice> getStageInputs() {
-        return Objects.requireNonNull(stageInputs);
+        return stageInputs;
     }
 
     /** Returns the encoded rows in the order of their senders. */
-    List<TaskGraph.OutputChunk> listChunks() {
-        return receivedOutput.stream()
-                .sorted(Comparator.comparingInt(Parcel::sender))
-                .flatMap(parcel -> parcel.chunks().stream())
-                .toList();
+    List<PagedChunk> listChunks() {
+return chunksBySender.values().stream().flatMap(List::stream).toList();
     }
 
     void addState(PageList section) {
         state.addPages(section);
     }
 
-    void finishStage(long stageBytes) {
-        sentBytes += stageBytes;
-        stageInputs = null;
+    OutgoingParcels getOutgoing() {
+return Objects.requireNonNull(outgoing);
+}
+
+/** {@code loadedBytes} of evicted state count as sent, so that they limit the rows of later steps too. */
+void finishStage(OutgoingParcels parcels, long loadedBytes) {
+outgoing = parcels;
+sentBytes += parcels.getByteCount() + loadedBytes;
+stageInputs = List.of();
+hasAllInputs = false;
         nextStage++;
     }
 

@@ -1,5 +1,10 @@
 package io.bullpen.dataflow.task;
 
+import java.util.Map;
+import java.util.NavigableMap;
+import io.bullpen.data.StringDictionary;
+import java.util.TreeMap;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -29,7 +34,13 @@ final class RowBuffer implements AutoCloseable {
     /** Is below the capacity of a batch, because a step gathers the rows of each chunk that it covers only in part. */
     private static final int MAX_CHUNK_ROWS = 4096;
 
-    private final StreamTable table;
+    /** Each query may copy the strings of a record, so one of this size counts {@link #LARGE_RECORD_FACTOR} times. */
+private static final int LARGE_RECORD_BYTES = 16 << 10;
+
+private static final int LARGE_RECORD_FACTOR = 16;
+private static final int MIN_DICTIONARY_BYTES = 1 << 20;
+
+private final StreamTable table;
     private final TaskSettings settings;
     private final int chunkCapacity;
     private final int sampleStride;
@@ -38,8 +49,8 @@ final class RowBuffer implements AutoCloseable {
             new PriorityQueue<>(Comparator.comparingLong(RowChunk::getMinTimeNanos));
     private final Deque<RowChunk> freeChunks = new ArrayDeque<>();
     private final List<SpilledRun> spilledRuns = new ArrayList<>();
-    /** One position for every {@link #sampleStride} rows that no announced step covers. */
-    private final NavigableSet<Position> samples = new TreeSet<>();
+    /** One position for every {@link #sampleStride} rows that no announced step covers, with the strides that it stands for. */
+private final NavigableMap<Position, Integer> samples = new TreeMap<>();
 
     private final int[] selection;
     private final Vector[] gathered;
@@ -86,10 +97,10 @@ final class RowBuffer implements AutoCloseable {
         }
         int extraWeight = recordBytes / BYTES_PER_WEIGHT;
         openChunk.acceptRow(timeNanos, sequence, fixedRowBytes + extraWeight * BYTES_PER_WEIGHT);
-        weightSinceSample += 1 + extraWeight;
+        weightSinceSample += 1 + extraWeight * (recordBytes < LARGE_RECORD_BYTES ? 1 : LARGE_RECORD_FACTOR);
         if (weightSinceSample >= sampleStride) {
-            weightSinceSample = 0;
-            samples.add(new Position(timeNanos, sequence));
+            samples.put(new Position(timeNanos, sequence), weightSinceSample / sampleStride);
+weightSinceSample = 0;
         }
         if (openChunk.getRowCount() == chunkCapacity) {
             closeOpenChunk();
@@ -98,10 +109,23 @@ final class RowBuffer implements AutoCloseable {
 
     /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
     Position findLimit(int rowCount) {
-        int rank = Math.max(1, rowCount / sampleStride);
-        return rank >= samples.size()
-                ? Position.atTime(Long.MAX_VALUE)
-                : samples.stream().skip(rank).findFirst().orElseThrow();
+        int remainingStrides = Math.max(1, rowCount / sampleStride);
+        for (Map.Entry<Position, Integer> sample : samples.entrySet()) {
+            if (remainingStrides <= 0) {
+                return sample.getKey();
+            }
+            remainingStrides -= sample.getValue();
+        }
+        return Position.atTime(Long.MAX_VALUE);
+    }
+
+    /** Returns the lowest event time of a row that no step has released, or {@code Long.MAX_VALUE}. */
+    long findFirstTimeNanos() {
+        long timeNanos = openChunk.getMinTimeNanos();
+        for (SpilledRun run : spilledRuns) {
+            timeNanos = Math.min(timeNanos, run.getFirstTimeNanos());
+        }
+        return closedChunks.isEmpty() ? timeNanos : Math.min(timeNanos, closedChunks.element().getMinTimeNanos());
     }
 
     /** Returns the watermark above which a partition contributes nothing to the next two steps. */
@@ -110,7 +134,7 @@ final class RowBuffer implements AutoCloseable {
     }
 
     void onStepAnnounced(Position end) {
-        samples.headSet(end).clear();
+        samples.headMap(end).clear();
     }
 
     /** Returns the rows of {@code step}, and forgets them as they are read. Steps are released in order. */
@@ -122,7 +146,7 @@ final class RowBuffer implements AutoCloseable {
     void spillIfFull() {
         // Late and rejected records add to the dictionaries too, without ever filling the open chunk.
         if (Arrays.stream(openChunk.getColumns())
-                .anyMatch(column -> column.getDictionary().isFull())) {
+                .anyMatch(column -> isFull(column.getDictionary()))) {
             closeOpenChunk();
         }
         if (getBufferedBytes() > settings.maxBufferedBytes()) {
@@ -155,7 +179,17 @@ final class RowBuffer implements AutoCloseable {
     private RowChunk allocateChunk() {
         RowChunk chunk = freeChunks.isEmpty() ? new RowChunk(table) : freeChunks.removeLast();
         chunk.reset(chunkCapacity, openChunk);
+        for (Vector column : chunk.getColumns()) {
+            if (column.getType().kind() == TypeKind.VARCHAR && isFull(column.getDictionary())) {
+                column.setDictionary(new StringDictionary());
+            }
+        }
         return chunk;
+    }
+
+    /** Expressions and exchanges cache results for each entry, so a small heap needs small dictionaries. */
+    private boolean isFull(StringDictionary dictionary) {
+        return dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, settings.maxStepBytes()));
     }
 
     private void storeChunk(RowChunk chunk) {

@@ -24,6 +24,7 @@ final class RunningTask {
     private long creditedStep;
     private long announcedStep;
     private int rowBudget;
+private long reservedRowBytes;
 
     RunningTask(TaskContext context, Catalog catalog, LogWriter outputWriter, CheckpointStore store) {
         this.context = context;
@@ -145,6 +146,9 @@ final class RunningTask {
     }
 
     private void onProgress() {
+long bufferedBytes = reader.getBuffer().getBufferedBytes();
+context.pages().getReservation().addBytes(bufferedBytes - reservedRowBytes);
+reservedRowBytes = bufferedBytes;
         Position watermark = Position.atTime(reader.getWatermarkNanos());
         Position rowLimit = reader.getBuffer().findLimit(rowBudget);
         if (!sink.isFull()) {
@@ -155,7 +159,7 @@ final class RunningTask {
                 Position.min(watermark, rowLimit),
                 watermark.isAbove(rowLimit),
                 creditedStep,
-                runner.getFinishedStepBytes());
+                runner.getFinishedStepBytes(), reader.getBuffer().findFirstTimeNanos());
         reporter.onProgress(context.id().index(), progress);
         reader.tryFetch();
     }

@@ -164,7 +164,7 @@ final class Sequencer {
             }
             return;
         }
-        Position boundary = findNextBoundary();
+        Position boundary = findNextBoundary(progress.firstRowNanos());
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
         } else if (backlogged || passesWholeSecond(limit) || scope.getElapsedMillis() >= nextStepMillis) {
@@ -178,11 +178,11 @@ final class Sequencer {
         return TimeUnit.NANOSECONDS.toSeconds(limit.timeNanos()) > TimeUnit.NANOSECONDS.toSeconds(lastEnd.timeNanos());
     }
 
-    private Position findNextBoundary() {
+    private Position findNextBoundary(long firstRowNanos) {
         Position cut =
                 Position.atTime(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE));
         // A merge is a cut of the primary alone. If its source passed it, both would commit the rows above it.
-        Position boundary = Position.min(Position.min(cut, stop), spanBudget.findLatestEnd(lastEnd));
+        Position boundary = Position.min(Position.min(cut, stop), spanBudget.findLatestEnd(lastEnd, firstRowNanos));
         return Position.min(boundary, Objects.requireNonNullElse(committedPositions.higher(lastEnd), boundary));
     }
 
@@ -227,7 +227,7 @@ final class Sequencer {
             checkpointRequested = false;
         }
         lastStep++;
-        spanBudget.startStep(lastStep, lastEnd, end);
+        spanBudget.startStep(lastStep, lastEnd, end, Objects.requireNonNull(progress).firstRowNanos());
         lastEnd = end;
         int nextRowBudget =
                 Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * One task's part in moving the parcels of a stage to their receivers, in the two hops of the {@link TaskGrid}. In each
  * hop, a task sends every neighbor exactly one bundle, even an empty one, so counting bundles shows when a hop is
  * complete.
+ *
+ * <p>Large output takes several <em>rounds</em>. A task sends one only after it has received the previous one from all
+ * tasks, so no receiver has more than two in transit.
  */
 final class Shuffle {
     private final TaskContext context;
@@ -23,9 +26,9 @@ final class Shuffle {
     private final int senderCount;
     private final Map<Hop, List<TaskMessage.Bundle>> arrivedBundles = new HashMap<>();
 
-    private record Hop(long step, int stage, boolean relayed) {}
+    private record Hop(long step, int stage, int round, boolean relayed) {}
 
-    /** Passes {@code receiver} one bundle per step and stage, with everything that all tasks have sent to this one. */
+    /** Passes {@code receiver} one bundle per step, stage and round, with everything that all tasks have sent to this one. */
     Shuffle(TaskContext context, Consumer<TaskMessage.Bundle> receiver) {
         this.context = context;
         this.receiver = receiver;
@@ -38,13 +41,13 @@ final class Shuffle {
         senderCount = grid.countSenders(task);
     }
 
-    /** Sends the output of {@code stage}. Every task calls this once for each step and stage. */
-    void sendParcels(long step, int stage, List<Parcel> parcels) {
-        sendHop(new Hop(step, stage, /* relayed= */ false), parcels, relaysByColumn, grid::getColumn);
+    /** Sends a round of the output of {@code stage}. Every task sends each round, until none is {@code continued}. */
+void sendParcels(long step, int stage, int round, List<Parcel> parcels, boolean continued) {
+sendHop(new Hop(step, stage, round, /* relayed= */ false), continued, parcels, relaysByColumn, grid::getColumn);
     }
 
     void onBundle(TaskMessage.Bundle bundle) {
-        Hop hop = new Hop(bundle.step(), bundle.stage(), bundle.relayed());
+        Hop hop = new Hop(bundle.step(), bundle.stage(), bundle.round(), bundle.relayed());
         List<TaskMessage.Bundle> bundles = arrivedBundles.computeIfAbsent(hop, _ -> new ArrayList<>());
         bundles.add(bundle);
         if (bundles.size() < (hop.relayed() ? columnTasks.size() : senderCount)) {
@@ -53,15 +56,16 @@ final class Shuffle {
         arrivedBundles.remove(hop);
         List<Parcel> parcels = new ArrayList<>();
         bundles.forEach(each -> parcels.addAll(each.parcels()));
-        if (hop.relayed()) {
-            receiver.accept(new TaskMessage.Bundle(hop.step(), hop.stage(), /* relayed= */ true, parcels));
-        } else {
-            sendHop(new Hop(hop.step(), hop.stage(), /* relayed= */ true), parcels, columnTasks, grid::getRow);
+        boolean continued = bundles.stream().anyMatch(TaskMessage.Bundle::continued);
+if (hop.relayed()) {
+receiver.accept(new TaskMessage.Bundle(hop.step(), hop.stage(), hop.round(), /* relayed= */ true, continued, parcels));
+} else {
+sendHop(new Hop(hop.step(), hop.stage(), hop.round(), /* relayed= */ true), continued, parcels, columnTasks, grid::getRow);
         }
     }
 
     /** {@code neighborIndex} maps the receiver of a parcel to the neighbor through which it is reached. */
-    private void sendHop(Hop hop, List<Parcel> parcels, List<Integer> neighbors, IntUnaryOperator neighborIndex) {
+    private void sendHop(Hop hop, boolean continued, List<Parcel> parcels, List<Integer> neighbors, IntUnaryOperator neighborIndex) {
         List<List<Parcel>> parcelsByNeighbor = Stream.<List<Parcel>>generate(ArrayList::new)
                 .limit(neighbors.size())
                 .toList();
@@ -69,7 +73,7 @@ final class Shuffle {
             parcelsByNeighbor.get(neighborIndex.applyAsInt(parcel.receiver())).add(parcel);
         }
         for (int index = 0; index < neighbors.size(); index++) {
-            var bundle = new TaskMessage.Bundle(hop.step(), hop.stage(), hop.relayed(), parcelsByNeighbor.get(index));
+            var bundle = new TaskMessage.Bundle(hop.step(), hop.stage(), hop.round(), hop.relayed(), continued, parcelsByNeighbor.get(index));
             if (neighbors.get(index) == context.id().index()) {
                 onBundle(bundle);
             } else {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class SourceReader {
     private static final int FETCH_WAIT_MILLIS = 50;
 
+/** The records of a fetch beyond this many times its requested bytes are fetched again later. */
+private static final long MAX_DECOMPRESSION_RATIO = 16;
+
     private final TaskContext context;
     private final StreamEntry stream;
     private final TransactionalSink sink;
@@ -44,6 +47,7 @@ final class SourceReader {
     private long catalogVersion;
     private long heldVersion = -1;
     private long maxFetchedTimeNanos;
+private long consumedBytes;
     private long undecidedOffset;
     private boolean fetching;
     private long fetchStartMillis;
@@ -211,7 +215,7 @@ final class SourceReader {
             FetchedRecords fetched = results.get(index);
             behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
                     && fetched.nextOffset() < fetched.endOffset();
-            consumeRecords(selected.get(index), fetched);
+            consumeRecords(selected.get(index), fetched, MAX_DECOMPRESSION_RATIO * context.getSettings().maxFetchBytes() / selected.size());
         }
         buffer.spillIfFull();
         sink.flush();
@@ -222,14 +226,20 @@ final class SourceReader {
                 .schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), this::resumeFetching);
     }
 
-    private void consumeRecords(SourcePartition partition, FetchedRecords fetched) {
+    private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {
+consumedBytes = 0;
+FetchedRecords consumed = fetched;
         SourcePoint start = partition.getPoint();
         maxFetchedTimeNanos = Long.MIN_VALUE;
         sequences.checkRange(partition.getIndex(), fetched.nextOffset());
         RecordCursor record = fetched.records();
         partition.getWatermark().setClock(context.scope().getEpochNanos());
         while (!partition.isAwaitingCatalog() && record.advance()) {
-            Vector[] columns = buffer.beginDecoding();
+if (consumedBytes > maxBytes) {
+consumed = fetched.truncateAt(record.getOffset());
+break;
+}
+Vector[] columns = buffer.beginDecoding();
             int firstRow = buffer.getFirstDecodedRow();
             int count =
                     classifier.decodeRecords(partition.getIndex(), record, buffer.getFreeRowCount(), columns, firstRow);
@@ -237,7 +247,7 @@ final class SourceReader {
             partition.addCounts(counts);
             context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
         }
-        FetchedRecords consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : fetched;
+        consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : consumed;
         boolean newEpoch = truncationGuard.admitFetch(start, consumed);
         partition.finishFetch(start, maxFetchedTimeNanos, consumed);
         sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
@@ -287,7 +297,8 @@ final class SourceReader {
                 partition.setLastRejection(classifier.getDetail());
                 rejectedCount++;
             }
-            row += rowCount;
+            consumedBytes += record.getValueLength();
+row += rowCount;
         } while (--remainingCount > 0 && record.advance());
         return new RecordCounts(acceptedCount, lateCount, rejectedCount);
     }

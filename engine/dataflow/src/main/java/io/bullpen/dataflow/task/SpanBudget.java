@@ -14,12 +14,18 @@ final class SpanBudget {
     private static final int MAX_GROWTH = 4;
 
     private final long maxStepBytes;
-    private final NavigableMap<Long, Double> spanNanosByStep = new TreeMap<>();
+    private final NavigableMap<Long, Span> spansByStep = new TreeMap<>();
     private boolean enabled;
     private long maxSpanNanos = MIN_SPAN_NANOS;
-    private long observedStep;
+    /** The limit from the first row of a step on. A step without rows or output resets it. */
+private long rowSpanNanos = MIN_SPAN_NANOS;
 
-    SpanBudget(long maxStepBytes) {
+private long lastStepWithRows;
+private long observedStep;
+
+    private record Span(double nanos, boolean hasRows) {}
+
+SpanBudget(long maxStepBytes) {
         this.maxStepBytes = maxStepBytes;
     }
 
@@ -27,28 +33,46 @@ final class SpanBudget {
         this.enabled = enabled;
     }
 
-    /** Returns the latest end of a step from {@code start}. Only the row budget limits a step from the beginning. */
-    Position findLatestEnd(Position start) {
+    /** Returns the latest end of a step from {@code start}, given the lowest event time of a buffered row. */
+    Position findLatestEnd(Position start, long firstRowNanos) {
+        if (!enabled) {
+            return Position.atTime(Long.MAX_VALUE);
+        }
         long startNanos = start.timeNanos();
-        boolean limited = enabled && startNanos != Long.MIN_VALUE && startNanos < Long.MAX_VALUE - maxSpanNanos;
-        return Position.atTime(limited ? startNanos + maxSpanNanos : Long.MAX_VALUE);
+        long endNanos = addSaturated(Math.max(startNanos, firstRowNanos), rowSpanNanos);
+        // Before the first row there is no state, and so no output.
+        return Position.atTime(startNanos == Long.MIN_VALUE ? endNanos : Math.min(endNanos, addSaturated(startNanos, maxSpanNanos)));
     }
 
-    void startStep(long step, Position start, Position end) {
-        spanNanosByStep.put(
-                step, start.timeNanos() == Long.MIN_VALUE ? 0 : (double) end.timeNanos() - start.timeNanos());
+    void startStep(long step, Position start, Position end, long firstRowNanos) {
+        boolean hasRows = firstRowNanos <= end.timeNanos();
+        long startNanos = hasRows ? Math.max(start.timeNanos(), firstRowNanos) : start.timeNanos();
+        spansByStep.put(step, new Span(startNanos == Long.MIN_VALUE ? 0 : (double) end.timeNanos() - startNanos, hasRows));
+        if (hasRows) {
+            lastStepWithRows = step;
+            maxSpanNanos = rowSpanNanos;
+        }
     }
 
     /** Takes one task's bytes in {@code step} into account. The busiest task of the latest step decides. */
     void observeStep(long step, long byteCount) {
-        spanNanosByStep.headMap(step).clear();
-        Double spanNanos = spanNanosByStep.get(step);
-        if (spanNanos == null) {
+        spansByStep.headMap(step).clear();
+        Span span = spansByStep.get(step);
+        if (span == null) {
+            return;
+        }
+        boolean silent = byteCount == 0 && !span.hasRows();
+        if (silent && step < lastStepWithRows) {
             return;
         }
         double growth = Math.min(MAX_GROWTH, (double) maxStepBytes / Math.max(1, byteCount));
-        long fittingNanos = Math.max(MIN_SPAN_NANOS, (long) (spanNanos * growth));
+        long fittingNanos = Math.max(MIN_SPAN_NANOS, (long) (span.nanos() * growth));
         maxSpanNanos = step == observedStep ? Math.min(maxSpanNanos, fittingNanos) : fittingNanos;
+        rowSpanNanos = silent ? MIN_SPAN_NANOS : maxSpanNanos;
         observedStep = step;
+    }
+
+    private static long addSaturated(long timeNanos, long spanNanos) {
+        return timeNanos < Long.MAX_VALUE - spanNanos ? timeNanos + spanNanos : Long.MAX_VALUE;
     }
 }

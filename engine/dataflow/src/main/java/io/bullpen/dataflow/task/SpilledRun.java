@@ -61,7 +61,11 @@ final class SpilledRun implements AutoCloseable {
         return !blocks.isEmpty() && end.isAbove(blocks.getFirst().first());
     }
 
-    /** Reads the next block into the empty {@code chunk}, and returns it. */
+    long getFirstTimeNanos() {
+return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().first().timeNanos();
+}
+
+/** Reads the next block into the empty {@code chunk}, and returns it. */
     RowChunk readBlock(RowChunk chunk) {
         ByteReader block;
         try {

@@ -105,8 +105,19 @@ final class StepRunner {
 
     /** The input includes this task's own part, so its step is pending, and has just run the preceding stage. */
     private void onStageInput(TaskMessage.Bundle input) {
-        Objects.requireNonNull(pendingSteps.get(input.step())).addParcels(input.parcels(), context.getTaskCount());
-        scheduleRun();
+        PendingStep step = Objects.requireNonNull(pendingSteps.get(input.step()));
+        step.addRound(input, context.getTaskCount(), context.pages());
+        if (input.continued()) {
+            context.scope().execute(() -> sendRound(step, input.stage(), input.round() + 1));
+        } else {
+            scheduleRun();
+        }
+    }
+
+    private void sendRound(PendingStep step, int stage, int round) {
+        OutgoingParcels outgoing = step.getOutgoing();
+        List<Parcel> parcels = outgoing.takeRound();
+        shuffle.sendParcels(step.getAnnouncement().step(), stage, round, parcels, outgoing.hasChunks());
     }
 
     private void scheduleRun() {
@@ -182,10 +193,8 @@ final class StepRunner {
             output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());
         }
         context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
-        List<Parcel> parcels =
-                outputRouter.buildParcels(output, step.getInterval().end(), catalog);
-        step.finishStage(Parcel.countBytes(parcels) + output.loadedBytes());
-        shuffle.sendParcels(step.getAnnouncement().step(), stage, parcels);
+        step.finishStage(outputRouter.routeOutput(output, step.getInterval().end(), catalog), output.loadedBytes());
+sendRound(step, stage, 0);
         if (step.getAnnouncement().checkpoint()) {
             step.addState(writeState(stage));
         }

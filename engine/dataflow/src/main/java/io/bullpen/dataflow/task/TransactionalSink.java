@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.task;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -49,8 +53,10 @@ final class TransactionalSink {
     private boolean committing;
     private long commitStartMillis;
 
-    private static final class Transaction {
-        final List<RecordChunk> chunks = new ArrayList<>();
+    private record PendingChunk(LogPartition partition, Page records) {}
+
+private static final class Transaction {
+final Deque<PendingChunk> chunks = new ArrayDeque<>();
 
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         long byteCount;
@@ -87,15 +93,15 @@ final class TransactionalSink {
     }
 
     /** Adds all of this writer's rows of the step that ends at {@code end}. The future completes on the task's thread. */
-    CompletableFuture<Void> addStep(Position end, List<TaskGraph.OutputChunk> chunks) {
-        for (TaskGraph.OutputChunk chunk : chunks) {
+    CompletableFuture<Void> addStep(Position end, List<PagedChunk> chunks) {
+        for (PagedChunk chunk : chunks) {
             counter.countChunk(chunk);
             if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
-                addChunk(new RecordChunk(namespace.getErrorPartition(), chunk.records()));
+                addChunk(new PendingChunk(namespace.getErrorPartition(), chunk.records()));
                 next.errorRowCount += chunk.rowCount();
             } else {
                 String topic = Objects.requireNonNull(topicsByQuery.get(chunk.queryId()));
-                addChunk(new RecordChunk(new LogPartition(topic, chunk.output()), chunk.records()));
+                addChunk(new PendingChunk(new LogPartition(topic, chunk.output()), chunk.records()));
                 next.resultRowCount += chunk.rowCount();
             }
         }
@@ -106,7 +112,7 @@ final class TransactionalSink {
 
     /** Adds the late or rejected record for {@code sourceOffset}. Offsets of one partition increase. */
     void addSideOutput(int sourcePartition, long sourceOffset, RecordChunk record) {
-        addChunk(record);
+        addChunk(new PendingChunk(record.partition(), Page.of(record.records())));
         sideOutputOffsets.put(sourcePartition, sourceOffset + 1);
     }
 
@@ -136,10 +142,10 @@ final class TransactionalSink {
         RowCounts rowCounts = counter.copyCounts();
         PositionLog.Progress progress = new PositionLog.WriterProgress(
                 id.generation(), id.index(), end, sideOutputOffsets, readPositions, rowCounts);
-        transaction.chunks.add(PositionLog.encodeProgress(namespace, id.dataflowId(), progress));
+        RecordChunk progressChunk = PositionLog.encodeProgress(namespace, id.dataflowId(), progress);
         committing = true;
         commitStartMillis = scope.getElapsedMillis();
-        scope.whenDone(writer.commit(List.copyOf(transaction.chunks)), _ -> {
+        scope.whenDone(writeChunks(transaction.chunks, progressChunk), _ -> {
             committing = false;
             committedRowCounts = rowCounts;
             addToMetric(TaskMetric.COMMITS, 1);
@@ -154,8 +160,7 @@ final class TransactionalSink {
                     scope.getEpochMillis());
             finishCommit(transaction, end);
         });
-        // The writer keeps a compressed copy, so the rows need not stay in memory twice during a slow commit.
-        transaction.chunks.clear();
+        
     }
 
     /**
@@ -194,10 +199,25 @@ final class TransactionalSink {
         metrics.merge(metric, amount, Long::sum);
     }
 
-    private void addChunk(RecordChunk chunk) {
+    /** Writes a large transaction in parts. The writer keeps a compressed copy of one part, whose pages are released. */
+    private CompletableFuture<?> writeChunks(Deque<PendingChunk> chunks, RecordChunk progress) {
+        List<RecordChunk> part = new ArrayList<>();
+        for (long byteCount = 0; byteCount < maxPendingBytes && !chunks.isEmpty(); ) {
+            PendingChunk chunk = chunks.removeFirst();
+            part.add(new RecordChunk(chunk.partition(), chunk.records().takeBytes()));
+            byteCount += chunk.records().getLength();
+        }
+        if (!chunks.isEmpty()) {
+            return writer.append(part).thenComposeAsync(_ -> writeChunks(chunks, progress), scope);
+        }
+        part.add(progress);
+        return writer.commit(part);
+    }
+
+    private void addChunk(PendingChunk chunk) {
         next.chunks.add(chunk);
-        next.byteCount += chunk.records().length();
-        uncommittedBytes += chunk.records().length();
+        next.byteCount += chunk.records().getLength();
+        uncommittedBytes += chunk.records().getLength();
     }
 
     private void finishCommit(Transaction transaction, Position end) {

@@ -120,7 +120,7 @@ final class GraphDriver {
                 List<TaskGraph.StageOutput> outputs = stage == 0
                         ? runSourceStage(step, unreleasedRows)
                         : runStage(stage, step, outputsByStep.get(step));
-                outputs.forEach(stageOutput -> stageOutput.chunks().forEach(output::addChunk));
+                outputs.forEach(stageOutput -> stageOutput.takeChunks().forEach(output::addChunk));
                 outputsByStep.put(step, outputs);
             }
         }
@@ -168,9 +168,8 @@ final class GraphDriver {
     private static StoredState readFiles(List<PageList> files) {
         StoredState state = new StoredState();
         for (PageList file : files) {
-            PageList copy = new PageList();
-            file.forEachPage(0, file.getLength(), page -> copy.addPage(page.retain()));
-            state.addFile(copy);
+            file.forEachPage(0, file.getLength(), page -> state.addPage(page.retain()));
+state.finishFile();
         }
         return state;
     }

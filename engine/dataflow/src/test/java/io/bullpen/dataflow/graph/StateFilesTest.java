@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.memory.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,7 +48,7 @@ class StateFilesTest {
             files.add(graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE));
             StoredState stored = new StoredState();
             files.subList(Math.max(0, files.size() - CHAIN_LENGTH), files.size())
-                    .forEach(file -> stored.addFile(PageList.of(file)));
+                    .forEach(file -> stored.addPage(Page.of(file)).finishFile());
             var chains = stored.takeNodeStates();
             snapshotCounts.add(chains.values().stream()
                     .filter(chain -> chain.listChain().size() == 1)
@@ -59,7 +60,7 @@ class StateFilesTest {
     @Test
     void rejectsDeltasWithoutASnapshot() {
         graph.writeState(1, CHAIN_LENGTH);
-        StoredState files = new StoredState().addFile(graph.writeState(1, CHAIN_LENGTH));
+        StoredState files = new StoredState().addPage(Page.of(graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE))).finishFile();
         assertThatThrownBy(() -> graph.restoreState(files)).hasMessageContaining("has no snapshot");
     }
 
@@ -67,7 +68,7 @@ class StateFilesTest {
     void rejectsAnUnknownVersion() {
         ByteSlice file = graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE);
         ByteWriter.putVarint(file.array(), file.offset(), 9);
-        assertThatThrownBy(() -> graph.restoreState(new StoredState().addFile(PageList.of(file))))
+        assertThatThrownBy(() -> graph.restoreState(new StoredState().addPage(Page.of(file)).finishFile()))
                 .hasMessageContaining("version 9");
     }
 }

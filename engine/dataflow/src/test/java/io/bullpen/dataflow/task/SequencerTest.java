@@ -65,7 +65,7 @@ class SequencerTest {
     void ignoresALimitThatPrecedesTheLastAnnouncement() {
         startSequencer();
         reportLimit(10);
-        sequencer.onProgress(new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0));
+        sequencer.onProgress(new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE));
         simulator.runFor(1000);
 
         assertStepEnds(10);
@@ -75,11 +75,11 @@ class SequencerTest {
     void startsAtMostThreeStepsBeyondTheCreditedOne() {
         startSequencer();
         for (int limit = 1; limit <= 5; limit++) {
-            sequencer.onProgress(new TaskMessage.Progress(steps.size(), Position.atTime(limit), true, 0, 0));
+            sequencer.onProgress(new TaskMessage.Progress(steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE));
         }
         assertStepEnds(1, 2, 3);
 
-        sequencer.onProgress(new TaskMessage.Progress(3, Position.atTime(6), true, 1, 0));
+        sequencer.onProgress(new TaskMessage.Progress(3, Position.atTime(6), true, 1, 0, Long.MAX_VALUE));
         assertStepEnds(1, 2, 3, 6);
     }
 
@@ -187,11 +187,11 @@ class SequencerTest {
 
     private void reportLimit(long watermarkNanos) {
         sequencer.onProgress(
-                new TaskMessage.Progress(steps.size(), Position.atTime(watermarkNanos), false, steps.size(), 0));
+                new TaskMessage.Progress(steps.size(), Position.atTime(watermarkNanos), false, steps.size(), 0, Long.MAX_VALUE));
     }
 
     private void reportBacklog(Position limit) {
-        sequencer.onProgress(new TaskMessage.Progress(steps.size(), limit, true, steps.size(), 0));
+        sequencer.onProgress(new TaskMessage.Progress(steps.size(), limit, true, steps.size(), 0, Long.MAX_VALUE));
     }
 
     private void assertStepEnds(long... expectedNanos) {

@@ -18,7 +18,7 @@ import java.util.List;
  * <pre>
  * control: | 0 | JSON |
  * bundle:  | 1 | header length: int32 | header | the rows and records of all parcels |
- * header:  | dataflow | generation | receiver | sender | step | stage | relayed: byte | parcel* |
+ * header:  | dataflow | generation | receiver | sender | step | stage | round | relayed: byte | continued: byte | parcel* |
  * parcel:  | sender | receiver | row bytes | n | n x (query, output, row count, record bytes) |
  * </pre>
  */
@@ -54,7 +54,9 @@ public final class NodeCodec {
         header.writeVarint(sender);
         header.writeVarint(bundle.step());
         header.writeVarint(bundle.stage());
-        header.writeByte(bundle.relayed() ? 1 : 0);
+        header.writeVarint(bundle.round());
+header.writeByte(bundle.relayed() ? 1 : 0);
+header.writeByte(bundle.continued() ? 1 : 0);
         List<ByteSlice> parts = new ArrayList<>();
         bundle.parcels().forEach(parcel -> encodeParcel(parcel, header, parts));
         ByteWriter prefix = new ByteWriter();
@@ -84,12 +86,14 @@ public final class NodeCodec {
         int sender = header.readVarintAsInt();
         long step = header.readVarint();
         int stage = header.readVarintAsInt();
-        boolean relayed = header.readByte() != 0;
+        int round = header.readVarintAsInt();
+boolean relayed = header.readByte() != 0;
+boolean continued = header.readByte() != 0;
         List<Parcel> parcels = new ArrayList<>();
         while (header.getRemaining() > 0) {
             parcels.add(decodeParcel(header, body));
         }
-        return new NodeMessage.TaskEnvelope(receiver, sender, new TaskMessage.Bundle(step, stage, relayed, parcels));
+        return new NodeMessage.TaskEnvelope(receiver, sender, new TaskMessage.Bundle(step, stage, round, relayed, continued, parcels));
     }
 
     private static Parcel decodeParcel(ByteReader header, ByteReader body) {

@@ -24,8 +24,7 @@ class NodeCodecFuzzTest {
                         4,
                         new TaskMessage.Bundle(
                                 5,
-                                6,
-                                false,
+                                6, 1, false, true,
                                 List.of(
                                         new Parcel(4, 3, rows, List.of()),
                                         new Parcel(4, 2, rows, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))))),

@@ -36,10 +36,10 @@ public final class LocalDataflow {
     /** Runs every stage for {@code step}, and returns its results and errors. */
     public List<TaskGraph.OutputChunk> runStep(Step step, TaskGraph.SourceRows rows) {
         TaskGraph.StageOutput output = graph.runSourceStage(step, rows);
-        List<TaskGraph.OutputChunk> chunks = new ArrayList<>(output.chunks());
+        List<TaskGraph.OutputChunk> chunks = new ArrayList<>(output.takeChunks());
         for (int stage = 1; stage < graph.getStageCount(); stage++) {
             output = graph.runStage(stage, step, output.messages());
-            chunks.addAll(output.chunks());
+            chunks.addAll(output.takeChunks());
         }
         return chunks;
     }

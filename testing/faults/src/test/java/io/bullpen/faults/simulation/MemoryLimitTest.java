@@ -1,5 +1,9 @@
 package io.bullpen.faults.simulation;
 
+import org.junit.jupiter.api.BeforeEach;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
@@ -11,13 +15,22 @@ import org.junit.jupiter.api.Test;
 
 /** Runs with a heap of 20 MiB per task and no disk, which allows 8 MiB of state and 1 MiB per step. */
 class MemoryLimitTest extends ClusterFixture {
-    MemoryLimitTest() {
-        // A directory cannot be created below a regular file.
-        super(20 << 20, Path.of("pom.xml", "spill"));
-    }
+    @TempDir
+static Path directory;
+
+MemoryLimitTest() {
+super(20 << 20, directory.resolve("spill"));
+}
+
+/** A regular file in the place of the directory fails every write. */
+@BeforeEach
+void blockSpillDirectory() throws IOException {
+Files.deleteIfExists(directory.resolve("spill"));
+Files.createFile(directory.resolve("spill"));
+}
 
     @Test
-    void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() {
+    void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() throws IOException {
         startClusterWithSixQueries();
         execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
         appendKeys(3000, 1000);
@@ -30,7 +43,8 @@ class MemoryLimitTest extends ClusterFixture {
                 .allMatch(reason -> reason.endsWith("add disk space, workers or heap"));
         assertThat(getProgress("small").formatState()).isEqualTo("running");
 
-        // Each state file has needed several transactions.
+        // Each state file has needed several transactions. The worker returns with one thread, so it needs the disk.
+Files.delete(directory.resolve("spill"));
         cluster.getProcess("worker").kill();
         cluster.restartNode("worker");
         appendKeys(3000, 1000);

@@ -39,7 +39,7 @@ final class GraphTotals {
     /** The checksum is a sum over the records, so it does not depend on their order. */
     void addOutput(TaskGraph.StageOutput output) {
         exchangeBytes += output.messages().stream().mapToLong(ByteSlice::length).sum();
-        for (TaskGraph.OutputChunk chunk : output.chunks()) {
+        for (TaskGraph.OutputChunk chunk : output.takeChunks()) {
             resultCount += chunk.rowCount();
             ByteReader records = new ByteReader(chunk.records());
             while (records.getRemaining() > 0) {
