@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -12,11 +10,13 @@ import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.producer.BatchSender;
 import io.bullpen.kafka.producer.TransactionCoordinatorClient;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes each commit as one Kafka transaction. */
 final class KafkaLogWriter extends BatchProducer implements LogWriter {
@@ -25,10 +25,10 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private ProducerIdentity producer;
     private boolean epochUsed;
 
-/** Holds the sequence numbers of the open transaction, and is null between transactions. */
-private @Nullable BatchSender sender;
+    /** Holds the sequence numbers of the open transaction, and is null between transactions. */
+    private @Nullable BatchSender sender;
 
-private final Set<LogPartition> openPartitions = new HashSet<>();
+    private final Set<LogPartition> openPartitions = new HashSet<>();
     private Set<LogPartition> lastPartitions = Set.of();
 
     /** The session's count of disconnects when all of {@link #lastPartitions} were last known to have leaders. */
@@ -47,7 +47,8 @@ private final Set<LogPartition> openPartitions = new HashSet<>();
     @Override
     public CompletableFuture<?> append(List<RecordChunk> chunks) {
         BatchSet batches = encoder.encodeChunks(chunks);
-        return submitPrepared(() -> writePart(batches, /* hasSeveralParts= */ true)).whenComplete((_, _) -> batches.close());
+        return submitPrepared(() -> writePart(batches, /* hasSeveralParts= */ true))
+                .whenComplete((_, _) -> batches.close());
     }
 
     @Override

@@ -227,7 +227,8 @@ class KafkaLogServiceTest {
         writer.commit(List.of()).join();
         appendPart(writer, partition, "aborted");
         commitValue(log.openWriter("parts").join(), partition, "successor").join();
-        assertThat(cluster.readValues(partition)).containsExactly("whole", "first", "second", "third", "only", "successor");
+        assertThat(cluster.readValues(partition))
+                .containsExactly("whole", "first", "second", "third", "only", "successor");
     }
 
     @Test
@@ -363,9 +364,9 @@ class KafkaLogServiceTest {
         return values;
     }
 
-private static void appendPart(LogWriter writer, LogPartition partition, String value) {
-ByteWriter records = new ByteWriter();
-EncodedRecords.appendRecord(records, null, ByteSlice.ofUtf8(value));
-writer.append(List.of(new RecordChunk(partition, records.toSlice()))).join();
-}
+    private static void appendPart(LogWriter writer, LogPartition partition, String value) {
+        ByteWriter records = new ByteWriter();
+        EncodedRecords.appendRecord(records, null, ByteSlice.ofUtf8(value));
+        writer.append(List.of(new RecordChunk(partition, records.toSlice()))).join();
+    }
 }

@@ -5,6 +5,7 @@ import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The failure of one query, which suspends it at its dataflow's last checkpoint. Its outputs can be committed beyond that,
@@ -28,6 +29,21 @@ public record QueryFailure(
 
     public Position getPosition(int output) {
         return positions.get(output - StandingQuery.ERROR_OUTPUT);
+    }
+
+    /**
+     * Returns true if version {@code queryId} must skip its rows of the step up to {@code end}. The output of a later
+     * version with another plan can start before the suspension, and no failed version has written those rows.
+     */
+    public boolean coversStep(int queryId, int output, Position end) {
+        return !end.isAbove(getPosition(output))
+                && (queryId <= lastVersionId || end.isAbove(Position.atTime(startNanos)));
+    }
+
+    /** Returns the positions that no step may span. */
+    public List<Position> listBoundaries() {
+        return Stream.concat(Stream.of(Position.atTime(startNanos)), positions.stream())
+                .toList();
     }
 
     /** Returns a time above all committed output. */

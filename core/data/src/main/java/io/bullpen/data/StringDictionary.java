@@ -114,12 +114,12 @@ public final class StringDictionary {
 
     public boolean isFull() {
         return exceeds(FULL_BYTE_COUNT);
-}
+    }
 
-/** Returns true if the strings, or the arrays with an element per entry, have reached about {@code byteCount}. */
-public boolean exceeds(long byteCount) {
-return Math.max(size * BYTES_PER_ENTRY, bytes.getLength()) >= byteCount;
-}
+    /** Returns true if the strings, or the arrays with an element per entry, have reached about {@code byteCount}. */
+    public boolean exceeds(long byteCount) {
+        return Math.max(size * BYTES_PER_ENTRY, bytes.getLength()) >= byteCount;
+    }
 
     /** Returns the array that holds all entries, followed by at least 8 readable bytes. Adding an entry may replace it. */
     public byte[] getBytes() {

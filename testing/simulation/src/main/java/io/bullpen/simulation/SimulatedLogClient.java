@@ -247,12 +247,12 @@ final class SimulatedLogClient implements LogService {
         }
 
         @Override
-public CompletableFuture<?> append(List<RecordChunk> chunks) {
-return sendRequest(() -> appendChunks(chunks));
-}
+        public CompletableFuture<?> append(List<RecordChunk> chunks) {
+            return sendRequest(() -> appendChunks(chunks));
+        }
 
-@Override
-public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
+        @Override
+        public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
             return awaitThrottle(getThrottleMillis())
                     .thenCompose(_ -> writeTransaction(chunks))
                     .whenComplete(

@@ -149,7 +149,7 @@ public final class TransactionCoordinatorClient {
 
     /**
      * Raises the transaction timeout if the transaction {@code hasSeveralParts}, or once a quota has delayed a write of this
- * process. It could otherwise time out, and so would its repetition after the recovery.
+     * process. It could otherwise time out, and so would its repetition after the recovery.
      */
     public ProducerIdentity adaptTimeout(ProducerIdentity producer, boolean hasSeveralParts) {
         while (raisedTimeoutMillis > transactionTimeoutMillis

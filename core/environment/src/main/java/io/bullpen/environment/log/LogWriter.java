@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 /** Writes transactions, one at a time. */
 public interface LogWriter extends AutoCloseable {
     /** Appends {@code chunks} to a transaction that is too large for one call. The next {@link #commit} ends it. */
-CompletableFuture<?> append(List<RecordChunk> chunks);
+    CompletableFuture<?> append(List<RecordChunk> chunks);
 
-/**
- * Appends {@code chunks} in order and commits the transaction atomically. Readers may see the records only some time after
+    /**
+     * Appends {@code chunks} in order and commits the transaction atomically. Readers may see the records only some time after
      * the future completes. After a failure the outcome is unknown, and the writer can only be closed.
      *
      * @return for each partition, a range that contains the records of {@code chunks}

@@ -67,6 +67,6 @@ public final class ErrorOutput {
         fields.put("offset", sourceRow ? layout.getOffset(position.sequence()) : null);
         EncodedRecords.appendRecord(buffers.openWriters()[0], ByteSlice.ofUtf8(query.name()), JSON.encodeValue(fields));
         buffers.addRowCount(0, 1);
-buffers.finishAppending();
+        buffers.finishAppending();
     }
 }

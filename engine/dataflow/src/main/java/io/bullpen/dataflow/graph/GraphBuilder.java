@@ -73,7 +73,7 @@ final class GraphBuilder {
             PageStore pages,
             @Nullable GraphParts previous) {
         memory = new GraphMemory(pages);
-outputs = new OutputCollector(pages);
+        outputs = new OutputCollector(pages);
         this.plan = plan;
         this.referenceRows = referenceRows;
         this.taskIndex = taskIndex;

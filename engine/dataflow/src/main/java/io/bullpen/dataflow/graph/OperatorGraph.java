@@ -7,7 +7,6 @@ import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;

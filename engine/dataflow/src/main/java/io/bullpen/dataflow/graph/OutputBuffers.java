@@ -1,8 +1,8 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.memory.PageStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,11 +15,11 @@ final class OutputBuffers {
     private final ByteWriter[] writers;
     private final int[] rowCounts;
     private final OutputCollector collector;
-private boolean open;
-private long reportedCapacity;
+    private boolean open;
+    private long reportedCapacity;
 
-OutputBuffers(int queryId, int firstOutput, int outputCount, OutputCollector collector) {
-this.collector = collector;
+    OutputBuffers(int queryId, int firstOutput, int outputCount, OutputCollector collector) {
+        this.collector = collector;
         this.queryId = queryId;
         this.firstOutput = firstOutput;
         buffers = Stream.generate(StepBuffer::new).limit(outputCount).toList();
@@ -67,6 +67,6 @@ this.collector = collector;
         Arrays.fill(writers, null);
         Arrays.fill(rowCounts, 0);
         open = false;
-return capacity;
+        return capacity;
     }
 }

@@ -1,8 +1,9 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.memory.PageStore;
 import java.util.ArrayList;
 import java.util.List;
-import io.bullpen.dataflow.memory.PageStore;
+
 /**
  * Collects the encoded rows of a stage. Buffers are handed to the {@link PageStore} in the middle of the stage once they
  * are large, so the output of one step may exceed the memory.

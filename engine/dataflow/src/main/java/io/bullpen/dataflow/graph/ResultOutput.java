@@ -1,7 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.Arrays;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
@@ -15,6 +13,7 @@ import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.stateless.ErrorFreeSelector;
 import io.bullpen.runtime.stateless.SelectedRows;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,7 @@ final class ResultOutput implements BatchConsumer {
         if (shared != null && shared.tryBeginBatch(rowCount)) {
             int[] partitions = assignPartitions(RowMask.listAllRows(), rowCount, rowCount);
             shared.appendRecords(rowCount, partitions, buffers.openWriters());
-buffers.finishAppending();
+            buffers.finishAppending();
             return;
         }
         SelectedRows selection = sizeLimit.removeOversizedRows(errorFreeRows.selectRows(rowCount), errorListener);
@@ -69,7 +68,8 @@ buffers.finishAppending();
             int end = sizeLimit.findSliceEnd(selection, start);
             int[] rows = start == 0 ? selection.rows() : Arrays.copyOfRange(selection.rows(), start, end);
             int[] partitions = assignPartitions(rows, end - start, rowCount);
-            encoder.encodeRows(keys.readVectors(), columns.readVectors(), rows, end - start, partitions, buffers.openWriters());
+            encoder.encodeRows(
+                    keys.readVectors(), columns.readVectors(), rows, end - start, partitions, buffers.openWriters());
             buffers.finishAppending();
             start = end;
         }

@@ -18,18 +18,20 @@ import java.util.stream.Stream;
  * divides a batch of large rows into slices, which are encoded one at a time. */
 final class ResultSizeLimit {
     private static final long MAX_UNSLICED_BYTES = 8 << 20;
-private static final long SLICE_BYTES = 1 << 20;
-private static final int FIELD_BYTES = 16;
+    private static final long SLICE_BYTES = 1 << 20;
+    private static final int FIELD_BYTES = 16;
 
-/** An estimate of a row without its strings. */
-private final long fixedRowBytes;
+    /** An estimate of a row without its strings. */
+    private final long fixedRowBytes;
 
-private final BoundColumns strings;
+    private final BoundColumns strings;
     private int[] keptRows = {};
 
     ResultSizeLimit(PhysicalOperator.Output plan, InputBinder input) {
         strings = new BoundColumns(listStrings(plan), input);
-fixedRowBytes = plan.query().plan().columns().stream().mapToInt(column -> column.name().length() + FIELD_BYTES).sum();
+        fixedRowBytes = plan.query().plan().columns().stream()
+                .mapToInt(column -> column.name().length() + FIELD_BYTES)
+                .sum();
     }
 
     /** Returns the keys and columns that count toward the limit. */

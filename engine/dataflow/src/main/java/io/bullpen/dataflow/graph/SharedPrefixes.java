@@ -93,7 +93,10 @@ final class SharedPrefixes {
         boolean tryBeginBatch(int rowCount) {
             boolean available = encoded.get();
             emittedRowCount += rowCount;
-            return available && !suffix.hasErrors(rowCount) && !sizeLimit.canBeExceeded() && !sizeLimit.mayNeedSlices(rowCount);
+            return available
+                    && !suffix.hasErrors(rowCount)
+                    && !sizeLimit.canBeExceeded()
+                    && !sizeLimit.mayNeedSlices(rowCount);
         }
 
         /** Appends row i of the query's batch to {@code targets[partitions[i]]}, or to the only target. */

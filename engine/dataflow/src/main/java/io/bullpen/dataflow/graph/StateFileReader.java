@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.Optional;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.QueryException;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -28,8 +28,8 @@ final class StateFileReader {
     private final Map<String, NodeState> previousStates;
     private final Map<String, NodeState> states = new LinkedHashMap<>();
     private long offset;
-private int remainingEntryCount;
-private @Nullable String openNodeId;
+    private int remainingEntryCount;
+    private @Nullable String openNodeId;
 
     private record Extent(PageList file, long offset, int length) {
         ByteSlice readBytes() {

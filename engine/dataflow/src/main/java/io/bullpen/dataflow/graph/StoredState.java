@@ -1,29 +1,28 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.HashMap;
-import io.bullpen.dataflow.memory.Page;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.Page;
+import java.util.HashMap;
 import java.util.Map;
 
 /** The state in one task's consecutive state files. It keeps only the parts that no later file has superseded. */
 public final class StoredState {
     private Map<String, StateFileReader.NodeState> states = new HashMap<>();
-private StateFileReader reader = new StateFileReader(states);
+    private StateFileReader reader = new StateFileReader(states);
     private int fileCount;
 
     /** Adds the next part of the current file, takes over the caller's reference to it, and returns this state. */
-public StoredState addPage(Page page) {
-reader.addPage(page);
-return this;
-}
+    public StoredState addPage(Page page) {
+        reader.addPage(page);
+        return this;
+    }
 
-/** Ends the current file, and returns this state. */
-public StoredState finishFile() {
-states = reader.finishFile();
-reader = new StateFileReader(states);
-fileCount++;
+    /** Ends the current file, and returns this state. */
+    public StoredState finishFile() {
+        states = reader.finishFile();
+        reader = new StateFileReader(states);
+        fileCount++;
         return this;
     }
 

@@ -83,11 +83,11 @@ public interface TaskGraph {
      * @param loadedBytes the most evicted state that an operator has loaded at a time
      */
     record StageOutput(List<ByteSlice> messages, List<PagedChunk> chunks, long computedRowCount, long loadedBytes) {
-/** Returns all chunks in memory, and releases their pages. */
-public List<OutputChunk> takeChunks() {
-return chunks.stream().map(PagedChunk::takeChunk).toList();
-}
-}
+        /** Returns all chunks in memory, and releases their pages. */
+        public List<OutputChunk> takeChunks() {
+            return chunks.stream().map(PagedChunk::takeChunk).toList();
+        }
+    }
 
     /** Rows for one result partition of a query, or for its error output, in the layout of {@code EncodedRecords}. */
     record OutputChunk(int queryId, int output, int rowCount, ByteSlice records) {}

@@ -36,10 +36,10 @@ public final class MemoryAccount {
         }
 
         public long getLimitBytes() {
-return limitBytes;
-}
+            return limitBytes;
+        }
 
-public long getReservedBytes() {
+        public long getReservedBytes() {
             return reservedBytes;
         }
 

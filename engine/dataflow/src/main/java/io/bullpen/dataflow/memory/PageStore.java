@@ -12,8 +12,8 @@ public final class PageStore implements AutoCloseable {
     /** Pages may use this fraction of a thread's share even if state has to be evicted. */
     private static final int GUARANTEED_DIVISOR = 4;
 
-/** While the disk is full, pages may exceed the account by this fraction of its limit. */
-private static final int OVERDRAFT_DIVISOR = 2;
+    /** While the disk is full, pages may exceed the account by this fraction of its limit. */
+    private static final int OVERDRAFT_DIVISOR = 2;
 
     private final MemoryAccount.Reservation reservation;
     private final DiskAccount disk;
@@ -50,15 +50,15 @@ private static final int OVERDRAFT_DIVISOR = 2;
     /** Takes ownership of {@code bytes}, which are needed soon. They stay in memory if the account has room. */
     public Page addPage(ByteSlice bytes) {
         return placeBytes(bytes, bytes.array().length);
-}
+    }
 
-/** Is {@link #addPage(ByteSlice)} for one of several slices that fill an array, such as a message. */
-public Page addSlice(ByteSlice bytes) {
-return placeBytes(bytes, bytes.length());
-}
+    /** Is {@link #addPage(ByteSlice)} for one of several slices that fill an array, such as a message. */
+    public Page addSlice(ByteSlice bytes) {
+        return placeBytes(bytes, bytes.length());
+    }
 
-private Page placeBytes(ByteSlice bytes, int capacity) {
-boolean granted =
+    private Page placeBytes(ByteSlice bytes, int capacity) {
+        boolean granted =
                 memoryBytes + capacity <= guaranteedBytes || reservation.getFreeBytes() >= capacity + guaranteedBytes;
         return granted ? createMemoryPage(bytes, capacity) : addColdPage(bytes);
     }
@@ -77,7 +77,8 @@ boolean granted =
         } catch (IOException failure) {
             disk.recordFailure(failure);
         }
-        if (memoryBytes > reservation.getThreadShareBytes() && -reservation.getFreeBytes() > reservation.getLimitBytes() / OVERDRAFT_DIVISOR) {
+        if (memoryBytes > reservation.getThreadShareBytes()
+                && -reservation.getFreeBytes() > reservation.getLimitBytes() / OVERDRAFT_DIVISOR) {
             throw new UncheckedIOException(new IOException(
                     "neither the memory nor the disk at %s has room for %d more bytes; add disk space or workers"
                             .formatted(disk.getDirectory(), bytes.length())));

@@ -1,30 +1,29 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.data.ByteReader;
-import java.util.concurrent.atomic.AtomicLong;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.StoredFormat;
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.graph.StoredState;
-import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Reads the state files of one task over one connection, because all tasks of a cluster connect at the same time. */
 final class CheckpointReader {
 
     /** Is small, because a short delta keeps its whole page after the snapshots around it have been superseded. */
-private static final int PAGE_BYTES = 32 << 10;
+    private static final int PAGE_BYTES = 32 << 10;
 
-private final TaskContext context;
+    private final TaskContext context;
     private final LogReader reader;
     private final String topic;
 
@@ -52,8 +51,10 @@ private final TaskContext context;
             int entry = task - firstTask;
             if (entry < index.taskCount()) {
                 ByteWriter contents = new ByteWriter();
-return readFile(index.file(), part -> contents.writeBytes(part.array(), part.offset(), part.length()))
-.thenApply(_ -> StateIndex.decodeIndex(contents.toSlice()).taskStates().get(entry));
+                return readFile(index.file(), part -> contents.writeBytes(part.array(), part.offset(), part.length()))
+                        .thenApply(_ -> StateIndex.decodeIndex(contents.toSlice())
+                                .taskStates()
+                                .get(entry));
             }
             firstTask += index.taskCount();
         }
@@ -64,20 +65,22 @@ return readFile(index.file(), part -> contents.writeBytes(part.array(), part.off
         StoredState contents = new StoredState();
         CompletableFuture<Void> previous = CompletableFuture.allOf();
         for (Checkpoint.StateFile file : files) {
-            previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, contents))).thenRunAsync(contents::finishFile, context.scope());
+            previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, contents)))
+                    .thenRunAsync(contents::finishFile, context.scope());
         }
         return previous.thenApply(_ -> contents);
     }
 
     private void addPages(ByteSlice part, StoredState contents) {
-for (ByteReader source = new ByteReader(part); source.getRemaining() > 0; ) {
-byte[] bytes = source.readBytes(Math.min(PAGE_BYTES, source.getRemaining())).copyBytes();
-contents.addPage(context.pages().addPage(ByteSlice.of(bytes)));
-}
-}
+        for (ByteReader source = new ByteReader(part); source.getRemaining() > 0; ) {
+            byte[] bytes = source.readBytes(Math.min(PAGE_BYTES, source.getRemaining()))
+                    .copyBytes();
+            contents.addPage(context.pages().addPage(ByteSlice.of(bytes)));
+        }
+    }
 
-private CompletableFuture<Void> readFile(Checkpoint.StateFile file, Consumer<ByteSlice> partConsumer) {
-AtomicLong byteCount = new AtomicLong();
+    private CompletableFuture<Void> readFile(Checkpoint.StateFile file, Consumer<ByteSlice> partConsumer) {
+        AtomicLong byteCount = new AtomicLong();
         LogPartition partition = new LogPartition(topic, file.partition());
         Consumer<RecordCursor> visitor = record -> {
             ByteSlice key = record.getKey();
@@ -85,20 +88,19 @@ AtomicLong byteCount = new AtomicLong();
                 ByteWriter payload = new ByteWriter(Math.max(0, record.getValueLength()));
                 StoredFormat.CHECKPOINT.decodeRecord(record, payload);
                 byteCount.addAndGet(payload.getLength());
-partConsumer.accept(payload.toSlice());
+                partConsumer.accept(payload.toSlice());
             }
         };
         return PartitionScanner.scanRange(reader, context.scope(), partition, file.offsets(), file.byteCount(), visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
                 .thenRun(() -> {
-                            if (byteCount.get() != file.byteCount()) {
-                                throw new QueryException(
-                                        SqlState.DATA_CORRUPTED,
-                                        "state file %s in %s has %d bytes, expected %d"
-                                                .formatted(
-                                                        file.name(), partition, byteCount.get(), file.byteCount()));
-                            }
-                            });
+                    if (byteCount.get() != file.byteCount()) {
+                        throw new QueryException(
+                                SqlState.DATA_CORRUPTED,
+                                "state file %s in %s has %d bytes, expected %d"
+                                        .formatted(file.name(), partition, byteCount.get(), file.byteCount()));
+                    }
+                });
     }
 }

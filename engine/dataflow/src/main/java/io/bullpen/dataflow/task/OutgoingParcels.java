@@ -1,15 +1,16 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.TaskGraph;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.bullpen.data.ByteSlice;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.bullpen.dataflow.graph.PagedChunk;
-import io.bullpen.dataflow.graph.TaskGraph;
+
 /** What a task still has to send of one stage's output. The first round has the rows for the next stage. */
 final class OutgoingParcels {
     private final int sender;

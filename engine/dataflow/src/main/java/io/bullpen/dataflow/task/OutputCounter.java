@@ -1,9 +1,8 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.dataflow.graph.ErrorOutput;
-import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.plan.physical.StandingQuery;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -42,7 +41,8 @@ final class OutputCounter {
         if (last == null || clock.getElapsedMillis() - last.sampledMillis() >= ERROR_SAMPLE_MILLIS) {
             errorSamples.put(
                     chunk.queryId(),
-                    new ErrorSample(ErrorOutput.readFirstReason(chunk.records().readBytes()), clock.getElapsedMillis()));
+                    new ErrorSample(
+                            ErrorOutput.readFirstReason(chunk.records().readBytes()), clock.getElapsedMillis()));
         }
     }
 

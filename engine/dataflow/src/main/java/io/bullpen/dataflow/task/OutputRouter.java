@@ -1,17 +1,14 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.physical.StandingQuery;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,25 +28,26 @@ final class OutputRouter {
     }
 
     /** Returns what this task has to send of {@code output}, of the step up to {@code end}. */
-OutgoingParcels routeOutput(TaskGraph.StageOutput output, Position end, Catalog catalog) {
-if (writersByQuery.size() > catalog.queries().size()) {
+    OutgoingParcels routeOutput(TaskGraph.StageOutput output, Position end, Catalog catalog) {
+        if (writersByQuery.size() > catalog.queries().size()) {
             writersByQuery.keySet().retainAll(catalog.queries().keySet());
         }
-        var outgoing = new OutgoingParcels(context.id().index(), output.messages(), context.getSettings().maxStepBytes());
-for (PagedChunk chunk : output.chunks()) {
+        var outgoing = new OutgoingParcels(
+                context.id().index(), output.messages(), context.getSettings().maxStepBytes());
+        for (PagedChunk chunk : output.chunks()) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
             // No step spans a committed position or an output start, so a step is written whole or not at all.
             if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))
                     && end.isAbove(Position.atTime(entry.outputStartNanos()))
-                    && (failure.isEmpty() || end.isAbove(failure.get().getPosition(chunk.output())))) {
+                    && (failure.isEmpty() || !failure.get().coversStep(chunk.queryId(), chunk.output(), end))) {
                 int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
                 outgoing.addChunk(writer, chunk);
-} else {
-chunk.records().release();
-}
-}
-return outgoing;
+            } else {
+                chunk.records().release();
+            }
+        }
+        return outgoing;
     }
 
     private int[] getWriters(StandingQuery query) {

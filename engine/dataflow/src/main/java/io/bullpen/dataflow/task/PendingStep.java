@@ -1,20 +1,19 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.dataflow.graph.PagedChunk;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a task has received and produced for one announced, unfinished step. */
@@ -26,10 +25,10 @@ final class PendingStep {
     private List<SourcePoint> replayPoints = List.of();
 
     /** The input of the next stage by sender. Stage 0 needs none. */
-private List<ByteSlice> stageInputs = List.of();
+    private List<ByteSlice> stageInputs = List.of();
 
-private boolean hasAllInputs = true;
-private @Nullable OutgoingParcels outgoing;
+    private boolean hasAllInputs = true;
+    private @Nullable OutgoingParcels outgoing;
 
     private int nextStage;
     private long receivedBytes;
@@ -56,8 +55,10 @@ private @Nullable OutgoingParcels outgoing;
         }
         for (Parcel parcel : bundle.parcels()) {
             for (TaskGraph.OutputChunk chunk : parcel.chunks()) {
-                chunksBySender.computeIfAbsent(parcel.sender(), _ -> new ArrayList<>())
-                        .add(new PagedChunk(chunk.queryId(), chunk.output(), chunk.rowCount(), store.addSlice(chunk.records())));
+                chunksBySender
+                        .computeIfAbsent(parcel.sender(), _ -> new ArrayList<>())
+                        .add(new PagedChunk(
+                                chunk.queryId(), chunk.output(), chunk.rowCount(), store.addSlice(chunk.records())));
             }
         }
         hasAllInputs = !bundle.continued();
@@ -79,7 +80,7 @@ private @Nullable OutgoingParcels outgoing;
 
     /** Returns the encoded rows in the order of their senders. */
     List<PagedChunk> listChunks() {
-return chunksBySender.values().stream().flatMap(List::stream).toList();
+        return chunksBySender.values().stream().flatMap(List::stream).toList();
     }
 
     void addState(PageList section) {
@@ -87,15 +88,15 @@ return chunksBySender.values().stream().flatMap(List::stream).toList();
     }
 
     OutgoingParcels getOutgoing() {
-return Objects.requireNonNull(outgoing);
-}
+        return Objects.requireNonNull(outgoing);
+    }
 
-/** {@code loadedBytes} of evicted state count as sent, so that they limit the rows of later steps too. */
-void finishStage(OutgoingParcels parcels, long loadedBytes) {
-outgoing = parcels;
-sentBytes += parcels.getByteCount() + loadedBytes;
-stageInputs = List.of();
-hasAllInputs = false;
+    /** {@code loadedBytes} of evicted state count as sent, so that they limit the rows of later steps too. */
+    void finishStage(OutgoingParcels parcels, long loadedBytes) {
+        outgoing = parcels;
+        sentBytes += parcels.getByteCount() + loadedBytes;
+        stageInputs = List.of();
+        hasAllInputs = false;
         nextStage++;
     }
 

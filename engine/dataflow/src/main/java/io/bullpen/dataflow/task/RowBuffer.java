@@ -1,11 +1,8 @@
 package io.bullpen.dataflow.task;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import io.bullpen.data.StringDictionary;
-import java.util.TreeMap;
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Position;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.table.StreamTable;
@@ -17,10 +14,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +33,12 @@ final class RowBuffer implements AutoCloseable {
     private static final int MAX_CHUNK_ROWS = 4096;
 
     /** Each query may copy the strings of a record, so one of this size counts {@link #LARGE_RECORD_FACTOR} times. */
-private static final int LARGE_RECORD_BYTES = 16 << 10;
+    private static final int LARGE_RECORD_BYTES = 16 << 10;
 
-private static final int LARGE_RECORD_FACTOR = 16;
-private static final int MIN_DICTIONARY_BYTES = 1 << 20;
+    private static final int LARGE_RECORD_FACTOR = 16;
+    private static final int MIN_DICTIONARY_BYTES = 1 << 20;
 
-private final StreamTable table;
+    private final StreamTable table;
     private final TaskSettings settings;
     private final int chunkCapacity;
     private final int sampleStride;
@@ -50,7 +48,7 @@ private final StreamTable table;
     private final Deque<RowChunk> freeChunks = new ArrayDeque<>();
     private final List<SpilledRun> spilledRuns = new ArrayList<>();
     /** One position for every {@link #sampleStride} rows that no announced step covers, with the strides that it stands for. */
-private final NavigableMap<Position, Integer> samples = new TreeMap<>();
+    private final NavigableMap<Position, Integer> samples = new TreeMap<>();
 
     private final int[] selection;
     private final Vector[] gathered;
@@ -100,7 +98,7 @@ private final NavigableMap<Position, Integer> samples = new TreeMap<>();
         weightSinceSample += 1 + extraWeight * (recordBytes < LARGE_RECORD_BYTES ? 1 : LARGE_RECORD_FACTOR);
         if (weightSinceSample >= sampleStride) {
             samples.put(new Position(timeNanos, sequence), weightSinceSample / sampleStride);
-weightSinceSample = 0;
+            weightSinceSample = 0;
         }
         if (openChunk.getRowCount() == chunkCapacity) {
             closeOpenChunk();
@@ -125,7 +123,9 @@ weightSinceSample = 0;
         for (SpilledRun run : spilledRuns) {
             timeNanos = Math.min(timeNanos, run.getFirstTimeNanos());
         }
-        return closedChunks.isEmpty() ? timeNanos : Math.min(timeNanos, closedChunks.element().getMinTimeNanos());
+        return closedChunks.isEmpty()
+                ? timeNanos
+                : Math.min(timeNanos, closedChunks.element().getMinTimeNanos());
     }
 
     /** Returns the watermark above which a partition contributes nothing to the next two steps. */
@@ -145,8 +145,7 @@ weightSinceSample = 0;
     /** Moves all rows to disk, as one sorted run, if they exceed the memory limit. */
     void spillIfFull() {
         // Late and rejected records add to the dictionaries too, without ever filling the open chunk.
-        if (Arrays.stream(openChunk.getColumns())
-                .anyMatch(column -> isFull(column.getDictionary()))) {
+        if (Arrays.stream(openChunk.getColumns()).anyMatch(column -> isFull(column.getDictionary()))) {
             closeOpenChunk();
         }
         if (getBufferedBytes() > settings.maxBufferedBytes()) {

@@ -24,7 +24,7 @@ final class RunningTask {
     private long creditedStep;
     private long announcedStep;
     private int rowBudget;
-private long reservedRowBytes;
+    private long reservedRowBytes;
 
     RunningTask(TaskContext context, Catalog catalog, LogWriter outputWriter, CheckpointStore store) {
         this.context = context;
@@ -146,9 +146,9 @@ private long reservedRowBytes;
     }
 
     private void onProgress() {
-long bufferedBytes = reader.getBuffer().getBufferedBytes();
-context.pages().getReservation().addBytes(bufferedBytes - reservedRowBytes);
-reservedRowBytes = bufferedBytes;
+        long bufferedBytes = reader.getBuffer().getBufferedBytes();
+        context.pages().getReservation().addBytes(bufferedBytes - reservedRowBytes);
+        reservedRowBytes = bufferedBytes;
         Position watermark = Position.atTime(reader.getWatermarkNanos());
         Position rowLimit = reader.getBuffer().findLimit(rowBudget);
         if (!sink.isFull()) {
@@ -159,7 +159,8 @@ reservedRowBytes = bufferedBytes;
                 Position.min(watermark, rowLimit),
                 watermark.isAbove(rowLimit),
                 creditedStep,
-                runner.getFinishedStepBytes(), reader.getBuffer().findFirstTimeNanos());
+                runner.getFinishedStepBytes(),
+                reader.getBuffer().findFirstTimeNanos());
         reporter.onProgress(context.id().index(), progress);
         reader.tryFetch();
     }

@@ -105,7 +105,7 @@ final class Sequencer {
         stop = Position.atTime(catalog.findStopNanos(dataflow.id()));
         catalog.listQueries(dataflow.id())
                 .forEach(entry -> catalog.findFailure(entry.topic())
-                        .ifPresent(failure -> committedPositions.addAll(failure.positions())));
+                        .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries())));
         cutTimes = catalog.listCutTimes(dataflow.id());
         suspensionTimes = catalog.listQueries(dataflow.id()).stream()
                 .filter(entry -> entry.transfer().savedAtEnd())
@@ -227,7 +227,8 @@ final class Sequencer {
             checkpointRequested = false;
         }
         lastStep++;
-        spanBudget.startStep(lastStep, lastEnd, end, Objects.requireNonNull(progress).firstRowNanos());
+        spanBudget.startStep(
+                lastStep, lastEnd, end, Objects.requireNonNull(progress).firstRowNanos());
         lastEnd = end;
         int nextRowBudget =
                 Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);

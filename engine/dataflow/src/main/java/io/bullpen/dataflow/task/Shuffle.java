@@ -42,8 +42,8 @@ final class Shuffle {
     }
 
     /** Sends a round of the output of {@code stage}. Every task sends each round, until none is {@code continued}. */
-void sendParcels(long step, int stage, int round, List<Parcel> parcels, boolean continued) {
-sendHop(new Hop(step, stage, round, /* relayed= */ false), continued, parcels, relaysByColumn, grid::getColumn);
+    void sendParcels(long step, int stage, int round, List<Parcel> parcels, boolean continued) {
+        sendHop(new Hop(step, stage, round, /* relayed= */ false), continued, parcels, relaysByColumn, grid::getColumn);
     }
 
     void onBundle(TaskMessage.Bundle bundle) {
@@ -57,15 +57,22 @@ sendHop(new Hop(step, stage, round, /* relayed= */ false), continued, parcels, r
         List<Parcel> parcels = new ArrayList<>();
         bundles.forEach(each -> parcels.addAll(each.parcels()));
         boolean continued = bundles.stream().anyMatch(TaskMessage.Bundle::continued);
-if (hop.relayed()) {
-receiver.accept(new TaskMessage.Bundle(hop.step(), hop.stage(), hop.round(), /* relayed= */ true, continued, parcels));
-} else {
-sendHop(new Hop(hop.step(), hop.stage(), hop.round(), /* relayed= */ true), continued, parcels, columnTasks, grid::getRow);
+        if (hop.relayed()) {
+            receiver.accept(new TaskMessage.Bundle(
+                    hop.step(), hop.stage(), hop.round(), /* relayed= */ true, continued, parcels));
+        } else {
+            sendHop(
+                    new Hop(hop.step(), hop.stage(), hop.round(), /* relayed= */ true),
+                    continued,
+                    parcels,
+                    columnTasks,
+                    grid::getRow);
         }
     }
 
     /** {@code neighborIndex} maps the receiver of a parcel to the neighbor through which it is reached. */
-    private void sendHop(Hop hop, boolean continued, List<Parcel> parcels, List<Integer> neighbors, IntUnaryOperator neighborIndex) {
+    private void sendHop(
+            Hop hop, boolean continued, List<Parcel> parcels, List<Integer> neighbors, IntUnaryOperator neighborIndex) {
         List<List<Parcel>> parcelsByNeighbor = Stream.<List<Parcel>>generate(ArrayList::new)
                 .limit(neighbors.size())
                 .toList();
@@ -73,7 +80,8 @@ sendHop(new Hop(hop.step(), hop.stage(), hop.round(), /* relayed= */ true), cont
             parcelsByNeighbor.get(neighborIndex.applyAsInt(parcel.receiver())).add(parcel);
         }
         for (int index = 0; index < neighbors.size(); index++) {
-            var bundle = new TaskMessage.Bundle(hop.step(), hop.stage(), hop.round(), hop.relayed(), continued, parcelsByNeighbor.get(index));
+            var bundle = new TaskMessage.Bundle(
+                    hop.step(), hop.stage(), hop.round(), hop.relayed(), continued, parcelsByNeighbor.get(index));
             if (neighbors.get(index) == context.id().index()) {
                 onBundle(bundle);
             } else {

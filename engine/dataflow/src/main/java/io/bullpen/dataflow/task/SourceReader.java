@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class SourceReader {
     private static final int FETCH_WAIT_MILLIS = 50;
 
-/** The records of a fetch beyond this many times its requested bytes are fetched again later. */
-private static final long MAX_DECOMPRESSION_RATIO = 16;
+    /** The records of a fetch beyond this many times its requested bytes are fetched again later. */
+    private static final long MAX_DECOMPRESSION_RATIO = 16;
 
     private final TaskContext context;
     private final StreamEntry stream;
@@ -47,7 +47,7 @@ private static final long MAX_DECOMPRESSION_RATIO = 16;
     private long catalogVersion;
     private long heldVersion = -1;
     private long maxFetchedTimeNanos;
-private long consumedBytes;
+    private long consumedBytes;
     private long undecidedOffset;
     private boolean fetching;
     private long fetchStartMillis;
@@ -215,7 +215,10 @@ private long consumedBytes;
             FetchedRecords fetched = results.get(index);
             behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
                     && fetched.nextOffset() < fetched.endOffset();
-            consumeRecords(selected.get(index), fetched, MAX_DECOMPRESSION_RATIO * context.getSettings().maxFetchBytes() / selected.size());
+            consumeRecords(
+                    selected.get(index),
+                    fetched,
+                    MAX_DECOMPRESSION_RATIO * context.getSettings().maxFetchBytes() / selected.size());
         }
         buffer.spillIfFull();
         sink.flush();
@@ -227,19 +230,19 @@ private long consumedBytes;
     }
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {
-consumedBytes = 0;
-FetchedRecords consumed = fetched;
+        consumedBytes = 0;
+        FetchedRecords consumed = fetched;
         SourcePoint start = partition.getPoint();
         maxFetchedTimeNanos = Long.MIN_VALUE;
         sequences.checkRange(partition.getIndex(), fetched.nextOffset());
         RecordCursor record = fetched.records();
         partition.getWatermark().setClock(context.scope().getEpochNanos());
         while (!partition.isAwaitingCatalog() && record.advance()) {
-if (consumedBytes > maxBytes) {
-consumed = fetched.truncateAt(record.getOffset());
-break;
-}
-Vector[] columns = buffer.beginDecoding();
+            if (consumedBytes > maxBytes) {
+                consumed = fetched.truncateAt(record.getOffset());
+                break;
+            }
+            Vector[] columns = buffer.beginDecoding();
             int firstRow = buffer.getFirstDecodedRow();
             int count =
                     classifier.decodeRecords(partition.getIndex(), record, buffer.getFreeRowCount(), columns, firstRow);
@@ -298,7 +301,7 @@ Vector[] columns = buffer.beginDecoding();
                 rejectedCount++;
             }
             consumedBytes += record.getValueLength();
-row += rowCount;
+            row += rowCount;
         } while (--remainingCount > 0 && record.advance());
         return new RecordCounts(acceptedCount, lateCount, rejectedCount);
     }

@@ -18,14 +18,14 @@ final class SpanBudget {
     private boolean enabled;
     private long maxSpanNanos = MIN_SPAN_NANOS;
     /** The limit from the first row of a step on. A step without rows or output resets it. */
-private long rowSpanNanos = MIN_SPAN_NANOS;
+    private long rowSpanNanos = MIN_SPAN_NANOS;
 
-private long lastStepWithRows;
-private long observedStep;
+    private long lastStepWithRows;
+    private long observedStep;
 
     private record Span(double nanos, boolean hasRows) {}
 
-SpanBudget(long maxStepBytes) {
+    SpanBudget(long maxStepBytes) {
         this.maxStepBytes = maxStepBytes;
     }
 
@@ -41,13 +41,15 @@ SpanBudget(long maxStepBytes) {
         long startNanos = start.timeNanos();
         long endNanos = addSaturated(Math.max(startNanos, firstRowNanos), rowSpanNanos);
         // Before the first row there is no state, and so no output.
-        return Position.atTime(startNanos == Long.MIN_VALUE ? endNanos : Math.min(endNanos, addSaturated(startNanos, maxSpanNanos)));
+        return Position.atTime(
+                startNanos == Long.MIN_VALUE ? endNanos : Math.min(endNanos, addSaturated(startNanos, maxSpanNanos)));
     }
 
     void startStep(long step, Position start, Position end, long firstRowNanos) {
         boolean hasRows = firstRowNanos <= end.timeNanos();
         long startNanos = hasRows ? Math.max(start.timeNanos(), firstRowNanos) : start.timeNanos();
-        spansByStep.put(step, new Span(startNanos == Long.MIN_VALUE ? 0 : (double) end.timeNanos() - startNanos, hasRows));
+        spansByStep.put(
+                step, new Span(startNanos == Long.MIN_VALUE ? 0 : (double) end.timeNanos() - startNanos, hasRows));
         if (hasRows) {
             lastStepWithRows = step;
             maxSpanNanos = rowSpanNanos;

@@ -62,10 +62,10 @@ final class SpilledRun implements AutoCloseable {
     }
 
     long getFirstTimeNanos() {
-return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().first().timeNanos();
-}
+        return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().first().timeNanos();
+    }
 
-/** Reads the next block into the empty {@code chunk}, and returns it. */
+    /** Reads the next block into the empty {@code chunk}, and returns it. */
     RowChunk readBlock(RowChunk chunk) {
         ByteReader block;
         try {

@@ -194,7 +194,7 @@ final class StepRunner {
         }
         context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
         step.finishStage(outputRouter.routeOutput(output, step.getInterval().end(), catalog), output.loadedBytes());
-sendRound(step, stage, 0);
+        sendRound(step, stage, 0);
         if (step.getAnnouncement().checkpoint()) {
             step.addState(writeState(stage));
         }

@@ -22,9 +22,15 @@ public sealed interface TaskMessage
      * @param backlogged true if the row budget, not a watermark, determines {@code limit}
      * @param creditedStep the last step for which the task holds no more than its share of memory
      * @param stepBytes the larger of the bytes that the task sent and received in that step
- * @param firstRowNanos the lowest event time of a buffered row, or {@code Long.MAX_VALUE}
-*/
-    record Progress(long announcedStep, Position limit, boolean backlogged, long creditedStep, long stepBytes, long firstRowNanos)
+     * @param firstRowNanos the lowest event time of a buffered row, or {@code Long.MAX_VALUE}
+     */
+    record Progress(
+            long announcedStep,
+            Position limit,
+            boolean backlogged,
+            long creditedStep,
+            long stepBytes,
+            long firstRowNanos)
             implements TaskMessage {
         /** Returns true if no more than a watermark has changed since {@code previous}. */
         boolean differsOnlyInWatermark(Progress previous) {
@@ -38,7 +44,8 @@ public sealed interface TaskMessage
                     limiting.limit,
                     limiting.backlogged,
                     Math.min(creditedStep, other.creditedStep),
-                    Math.max(stepBytes, other.stepBytes), Math.min(firstRowNanos, other.firstRowNanos));
+                    Math.max(stepBytes, other.stepBytes),
+                    Math.min(firstRowNanos, other.firstRowNanos));
         }
     }
 
@@ -56,9 +63,10 @@ public sealed interface TaskMessage
      * Carries output of {@code stage} over one hop of the {@link Shuffle}.
      *
      * @param relayed true on the second hop, on which every parcel is for the bundle's receiver
- * @param continued true if one of the tasks that the bundle speaks for needs another round
- */
-record Bundle(long step, int stage, int round, boolean relayed, boolean continued, List<Parcel> parcels) implements TaskMessage {}
+     * @param continued true if one of the tasks that the bundle speaks for needs another round
+     */
+    record Bundle(long step, int stage, int round, boolean relayed, boolean continued, List<Parcel> parcels)
+            implements TaskMessage {}
 
     /** Reports that a task, or a subtree of tasks, has committed its output up to the open checkpoint. */
     record OutputCommitted() implements TaskMessage {}

@@ -1,23 +1,22 @@
 package io.bullpen.dataflow.task;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import io.bullpen.dataflow.memory.Page;
-import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.memory.Page;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.plan.physical.StandingQuery;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -55,8 +54,8 @@ final class TransactionalSink {
 
     private record PendingChunk(LogPartition partition, Page records) {}
 
-private static final class Transaction {
-final Deque<PendingChunk> chunks = new ArrayDeque<>();
+    private static final class Transaction {
+        final Deque<PendingChunk> chunks = new ArrayDeque<>();
 
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         long byteCount;
@@ -160,7 +159,6 @@ final Deque<PendingChunk> chunks = new ArrayDeque<>();
                     scope.getEpochMillis());
             finishCommit(transaction, end);
         });
-        
     }
 
     /**

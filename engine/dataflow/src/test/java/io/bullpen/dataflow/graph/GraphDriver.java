@@ -169,7 +169,7 @@ final class GraphDriver {
         StoredState state = new StoredState();
         for (PageList file : files) {
             file.forEachPage(0, file.getLength(), page -> state.addPage(page.retain()));
-state.finishFile();
+            state.finishFile();
         }
         return state;
     }

@@ -1,12 +1,11 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.memory.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.Page;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -60,7 +59,9 @@ class StateFilesTest {
     @Test
     void rejectsDeltasWithoutASnapshot() {
         graph.writeState(1, CHAIN_LENGTH);
-        StoredState files = new StoredState().addPage(Page.of(graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE))).finishFile();
+        StoredState files = new StoredState()
+                .addPage(Page.of(graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE)))
+                .finishFile();
         assertThatThrownBy(() -> graph.restoreState(files)).hasMessageContaining("has no snapshot");
     }
 
@@ -68,7 +69,8 @@ class StateFilesTest {
     void rejectsAnUnknownVersion() {
         ByteSlice file = graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE);
         ByteWriter.putVarint(file.array(), file.offset(), 9);
-        assertThatThrownBy(() -> graph.restoreState(new StoredState().addPage(Page.of(file)).finishFile()))
+        assertThatThrownBy(() -> graph.restoreState(
+                        new StoredState().addPage(Page.of(file)).finishFile()))
                 .hasMessageContaining("version 9");
     }
 }

@@ -75,7 +75,8 @@ class SequencerTest {
     void startsAtMostThreeStepsBeyondTheCreditedOne() {
         startSequencer();
         for (int limit = 1; limit <= 5; limit++) {
-            sequencer.onProgress(new TaskMessage.Progress(steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE));
+            sequencer.onProgress(
+                    new TaskMessage.Progress(steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE));
         }
         assertStepEnds(1, 2, 3);
 
@@ -186,8 +187,8 @@ class SequencerTest {
     }
 
     private void reportLimit(long watermarkNanos) {
-        sequencer.onProgress(
-                new TaskMessage.Progress(steps.size(), Position.atTime(watermarkNanos), false, steps.size(), 0, Long.MAX_VALUE));
+        sequencer.onProgress(new TaskMessage.Progress(
+                steps.size(), Position.atTime(watermarkNanos), false, steps.size(), 0, Long.MAX_VALUE));
     }
 
     private void reportBacklog(Position limit) {

@@ -55,8 +55,8 @@ public final class NodeCodec {
         header.writeVarint(bundle.step());
         header.writeVarint(bundle.stage());
         header.writeVarint(bundle.round());
-header.writeByte(bundle.relayed() ? 1 : 0);
-header.writeByte(bundle.continued() ? 1 : 0);
+        header.writeByte(bundle.relayed() ? 1 : 0);
+        header.writeByte(bundle.continued() ? 1 : 0);
         List<ByteSlice> parts = new ArrayList<>();
         bundle.parcels().forEach(parcel -> encodeParcel(parcel, header, parts));
         ByteWriter prefix = new ByteWriter();
@@ -87,13 +87,14 @@ header.writeByte(bundle.continued() ? 1 : 0);
         long step = header.readVarint();
         int stage = header.readVarintAsInt();
         int round = header.readVarintAsInt();
-boolean relayed = header.readByte() != 0;
-boolean continued = header.readByte() != 0;
+        boolean relayed = header.readByte() != 0;
+        boolean continued = header.readByte() != 0;
         List<Parcel> parcels = new ArrayList<>();
         while (header.getRemaining() > 0) {
             parcels.add(decodeParcel(header, body));
         }
-        return new NodeMessage.TaskEnvelope(receiver, sender, new TaskMessage.Bundle(step, stage, round, relayed, continued, parcels));
+        return new NodeMessage.TaskEnvelope(
+                receiver, sender, new TaskMessage.Bundle(step, stage, round, relayed, continued, parcels));
     }
 
     private static Parcel decodeParcel(ByteReader header, ByteReader body) {

@@ -24,7 +24,10 @@ class NodeCodecFuzzTest {
                         4,
                         new TaskMessage.Bundle(
                                 5,
-                                6, 1, false, true,
+                                6,
+                                1,
+                                false,
+                                true,
                                 List.of(
                                         new Parcel(4, 3, rows, List.of()),
                                         new Parcel(4, 2, rows, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))))),

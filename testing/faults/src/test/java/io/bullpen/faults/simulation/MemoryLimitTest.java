@@ -1,33 +1,33 @@
 package io.bullpen.faults.simulation;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs with a heap of 20 MiB per task and no disk, which allows 8 MiB of state and 1 MiB per step. */
 class MemoryLimitTest extends ClusterFixture {
     @TempDir
-static Path directory;
+    static Path directory;
 
-MemoryLimitTest() {
-super(20 << 20, directory.resolve("spill"));
-}
+    MemoryLimitTest() {
+        super(20 << 20, directory.resolve("spill"));
+    }
 
-/** A regular file in the place of the directory fails every write. */
-@BeforeEach
-void blockSpillDirectory() throws IOException {
-Files.deleteIfExists(directory.resolve("spill"));
-Files.createFile(directory.resolve("spill"));
-}
+    /** A regular file in the place of the directory fails every write. */
+    @BeforeEach
+    void blockSpillDirectory() throws IOException {
+        Files.deleteIfExists(directory.resolve("spill"));
+        Files.createFile(directory.resolve("spill"));
+    }
 
     @Test
     void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() throws IOException {
@@ -44,7 +44,7 @@ Files.createFile(directory.resolve("spill"));
         assertThat(getProgress("small").formatState()).isEqualTo("running");
 
         // Each state file has needed several transactions. The worker returns with one thread, so it needs the disk.
-Files.delete(directory.resolve("spill"));
+        Files.delete(directory.resolve("spill"));
         cluster.getProcess("worker").kill();
         cluster.restartNode("worker");
         appendKeys(3000, 1000);

@@ -1,13 +1,14 @@
 package io.bullpen.faults.simulation;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.bullpen.cluster.coordinator.ClusterStatus;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.bullpen.catalog.QueryEntry;
-import io.bullpen.dataflow.task.TaskMetric;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.dataflow.task.TaskMetric;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs inputs whose state or output is several times the heap of 4 MiB per task. The account must hold, and an
@@ -32,7 +33,9 @@ class OversizedInputTest extends ClusterFixture {
 
     @Test
     void keepsFourTimesTheHeapInStateThroughAPlanChangeAndAFailure() {
-        execute("CREATE QUERY daily WITH ('start' = 'earliest') AS SELECT name, LAST_VALUE(event_time) AS latest FROM %s GROUP BY name, window_start, window_end".formatted(DAILY));
+        execute(
+                "CREATE QUERY daily WITH ('start' = 'earliest') AS SELECT name, LAST_VALUE(event_time) AS latest FROM %s GROUP BY name, window_start, window_end"
+                        .formatted(DAILY));
         execute("CREATE QUERY totals AS " + TOTALS);
         cluster.startWorker("second", 1);
         runCheckedFeed(5, 1700, 2000);
@@ -102,7 +105,8 @@ class OversizedInputTest extends ClusterFixture {
             runFeed(2000);
             assertThat(countRecords("bullpen.results.unrelated")).isGreaterThan(rowCount);
             // The account is half of the heap. A task that has less than an equal share may overdraw it briefly.
-            assertThat(sumMetric(TaskMetric.RESERVED_BYTES)).isLessThan(getCatalog().listAssignedSlots().size() * 3L * TASK_HEAP_BYTES / 4);
+            assertThat(sumMetric(TaskMetric.RESERVED_BYTES))
+                    .isLessThan(getCatalog().listAssignedSlots().size() * 3L * TASK_HEAP_BYTES / 4);
             maxStateBytes = Math.max(maxStateBytes, sumMetric(TaskMetric.STATE_BYTES));
         }
     }
@@ -121,7 +125,9 @@ class OversizedInputTest extends ClusterFixture {
     }
 
     private void assertAllQueriesAreExact() {
-        assertThat(getCatalog().queries().values()).extracting(QueryEntry::suspension).containsOnlyNulls();
+        assertThat(getCatalog().queries().values())
+                .extracting(QueryEntry::suspension)
+                .containsOnlyNulls();
         assertOutputEqualsReference();
     }
 }
