@@ -88,6 +88,9 @@ final class Digest {
                 writeParts(target, window.kind(), window.sizeNanos(), window.slideNanos(), window.offsetNanos());
             case SortKey key -> writeParts(target, key.expression(), key.descending(), key.nullsFirst());
             case Routing.ByHash routing
+            when routing.keyGroupOffset() != 0 ->
+                writeParts(target, "hash", routing.keys(), routing.keyGroupCount(), routing.keyGroupOffset());
+            case Routing.ByHash routing
             when SlicePlanner.isNarrow(routing) -> writeParts(target, "hash", routing.keys(), routing.keyGroupCount());
             case Routing.ByHash routing -> writeParts(target, "hash", routing.keys());
             case Routing.BySourcePartition routing -> writeParts(target, "source", routing.key());

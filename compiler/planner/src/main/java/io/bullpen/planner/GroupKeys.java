@@ -45,7 +45,7 @@ record GroupKeys(List<NamedExpression> keys) {
     Routing translateRouting(Routing routing) {
         List<Expression> columns = Expressions.substituteAll(routing.keys(), mapToColumns());
         return switch (routing) {
-            case Routing.ByHash hash -> new Routing.ByHash(columns, hash.keyGroupCount());
+            case Routing.ByHash hash -> new Routing.ByHash(columns, hash.keyGroupCount(), hash.keyGroupOffset());
             case Routing.BySourcePartition source ->
                 new Routing.BySourcePartition(columns.getFirst(), source.partitioning());
             case Routing.ToSingle single -> single;

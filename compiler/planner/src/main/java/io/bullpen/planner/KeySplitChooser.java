@@ -1,148 +1,162 @@
 package io.bullpen.planner;
 
-import io.bullpen.data.Column;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.KeySplit;
-import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.physical.Slicing;
-import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.physical.Strategy;
-import io.bullpen.plan.table.StreamTable;
-import java.util.HashMap;
+import io.bullpen.planner.cost.RecentRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.DoubleFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
- * Decides which values of a routing column to split. A <em>load</em> is the predicted number of rows of the busiest task,
- * as a multiple of the mean. It follows from the data alone, never from a worker's utilization.
- *
- * @param sampledRowCount the number of rows from which shares are estimated
+ * Decides which keys to split, and how much of them each task computes. It minimizes the predicted CPU time of the busiest
+ * task, its <em>load</em>, which follows from the plan and the data alone, never from a worker's utilization. Slices can
+ * go to any task, so they also compensate for heavy source partitions and for the keys that stay unsplit.
  */
-public record KeySplitChooser(int taskCount, int sampledRowCount) {
-    /** Splitting adds stages and a second pass over the split rows, which a smaller imbalance does not repay. */
-    public static final double MIN_LOAD_TO_SPLIT = 1.4;
+public final class KeySplitChooser {
+    /** Splitting adds stages, which a smaller gain does not repay. */
+    private static final double MIN_GAIN_TO_SPLIT = 1.1;
 
-    private static final double MIN_LOAD_TO_STAY_SPLIT = 1.3;
-    private static final double MIN_GAIN_TO_REPLACE = 1.2;
-    private static final double MAX_UNSPLIT_KEY_LOAD = 0.04;
+    private static final double MIN_GAIN_TO_REPLACE = 1.15;
+    /** The gain for which it splits more keys, or the keys of one more exchange. */
+    private static final double MIN_GAIN_TO_WIDEN = 1.01;
+    /** The most sliced rows of a task, relative to the mean. It bounds the harm of a wrong cost estimate. */
+    private static final double MAX_TASK_WEIGHT = 4.0 / 3;
+
+    private static final int WEIGHT_RESOLUTION = 100;
+    private static final int BISECTION_COUNT = 30;
+    private static final int SEARCH_ROUND_COUNT = 2;
     private static final int MIN_SAMPLED_ROWS_PER_TASK = 80;
-    private static final int NOISE_STANDARD_DEVIATIONS = 5;
 
-    /** Returns the source columns by which {@code query} is routed, or none if its keys cannot be split. */
-    public static List<String> listRoutingColumns(StandingQuery query) {
-        Segment segment = QueryNormalizer.normalizeQuery(query).getFirst();
-        Routing placement = segment.input().placement();
-        boolean splittable = segment instanceof Segment.Over over
-                ? SlicePlanner.canSplitKeys(over.calls())
-                : placement instanceof Routing.ByHash;
-        List<String> columns = query.plan().findStream().columns().stream()
-                .filter(column -> placement.keys().contains(new ColumnReference(column.name(), column.type())))
-                .map(Column::name)
-                .toList();
-        return query.strategy() == Strategy.KEY
-                        && splittable
-                        && !SlicePlanner.isNarrow(placement)
-                        && columns.size() == placement.keys().size()
-                ? columns
-                : List.of();
+    private final List<RoutingLoad> routings;
+    /** The loads that no split changes, by task. */
+    private final double[] baseLoads;
+
+    private KeySplitChooser(List<RoutingLoad> routings, double[] baseLoads) {
+        this.routings = routings;
+        this.baseLoads = baseLoads;
     }
 
-    public boolean hasEnoughSamples() {
-        return sampledRowCount >= MIN_SAMPLED_ROWS_PER_TASK * taskCount;
+    /** Returns true if {@code rows} suffice for {@link #chooseSplits}. */
+    public static boolean hasEnoughSamples(RecentRows rows, int taskCount) {
+        return rows.countRecentRows() >= MIN_SAMPLED_ROWS_PER_TASK * taskCount;
     }
 
-    /** Returns the share from which a value belongs to a candidate split. */
-    public double getMinShare() {
-        return MAX_UNSPLIT_KEY_LOAD / taskCount;
-    }
-
-    /**
-     * Returns the splits of {@code table} for the given {@link #listRoutingColumns}.
-     *
-     * @param frequentValues lists the values of the column at an index that have at least {@link #getMinShare}
-     */
-    public List<KeySplit> chooseSplits(
-            StreamTable table,
-            Set<List<String>> routings,
-            IntFunction<List<KeySplit.SplitKey>> frequentValues,
+    /** Returns {@code current}, or the splits that should replace it. {@code readerOfPartition} gives a task index. */
+    public static List<KeySplit> chooseSplits(
+            PlanCosts costs,
+            RecentRows rows,
+            int taskCount,
+            IntUnaryOperator readerOfPartition,
             List<KeySplit> current) {
-        Map<String, KeySplit> splitsByColumn = new TreeMap<>();
-        for (int index = 0; index < table.columns().size(); index++) {
-            String name = table.columns().get(index).name();
-            if (routings.stream().anyMatch(routing -> routing.contains(name))) {
-                KeySplit currentSplit = current.stream()
-                        .filter(split -> split.column().equals(name))
-                        .findFirst()
-                        .orElse(null);
-                chooseSplit(new KeySplit(name, frequentValues.apply(index)), currentSplit)
-                        .ifPresent(split -> splitsByColumn.put(name, split));
+
+        double[] baseLoads = new double[taskCount];
+        Arrays.fill(baseLoads, costs.evenNanos() / taskCount);
+        rows.findPartitionShares()
+                .forEach((partition, share) ->
+                        baseLoads[readerOfPartition.applyAsInt(partition)] += share * costs.readerNanos());
+        List<RoutingLoad> routings = costs.routings().stream()
+                .map(routing -> new RoutingLoad(routing, costs.table(), rows, taskCount, current))
+                .toList();
+        return new KeySplitChooser(routings, baseLoads).reviseSplits(current);
+    }
+
+    /** Below, a list of optional splits has one element for each of {@code routings}. */
+    private List<KeySplit> reviseSplits(List<KeySplit> current) {
+        List<Optional<KeySplit>> best = searchSplits();
+        double bestLoad = predictLoad(best);
+        double unsplitLoad = predictLoad(Collections.nCopies(routings.size(), Optional.empty()));
+        if (unsplitLoad <= (current.isEmpty() ? MIN_GAIN_TO_SPLIT : 1) * bestLoad) {
+            return List.of();
+        }
+        boolean keepsCurrent = !current.isEmpty()
+                && routings.stream().noneMatch(RoutingLoad::hasVanishedKey)
+                && predictLoad(routings.stream()
+                                .map(RoutingLoad::findCurrentSplit)
+                                .toList())
+                        < MIN_GAIN_TO_REPLACE * bestLoad;
+        return keepsCurrent ? current : best.stream().flatMap(Optional::stream).toList();
+    }
+
+    /** Optimizes one routing at a time. It starts with all keys split, because removing one of two equal peaks gains nothing. */
+    private List<Optional<KeySplit>> searchSplits() {
+        List<List<Optional<KeySplit>>> candidates =
+                routings.stream().map(RoutingLoad::listCandidates).toList();
+        List<Optional<KeySplit>> splits =
+                new ArrayList<>(candidates.stream().map(List::getLast).toList());
+        for (int turn = 0; turn < SEARCH_ROUND_COUNT * routings.size(); turn++) {
+            int index = turn % routings.size();
+            List<Double> loads = new ArrayList<>();
+            for (Optional<KeySplit> candidate : candidates.get(index)) {
+                splits.set(index, candidate);
+                loads.add(predictBalancedLoad(splits));
+            }
+            double acceptedLoad = MIN_GAIN_TO_WIDEN * Collections.min(loads);
+            splits.set(index, candidates.get(index).get((int)
+                    loads.stream().takeWhile(load -> load > acceptedLoad).count()));
+        }
+        double[] sliceLoads = distributeSlices(sumOwnerLoads(splits, /* ignoresNoise= */ false), splits);
+        double meanLoad = Arrays.stream(sliceLoads).average().orElseThrow();
+        List<Double> weights = Arrays.stream(sliceLoads)
+                .mapToObj(load -> Math.rint(WEIGHT_RESOLUTION * load / meanLoad) / WEIGHT_RESOLUTION)
+                .toList();
+        return splits.stream()
+                .map(split -> split.map(chosen -> chosen.withTaskWeights(weights)))
+                .toList();
+    }
+
+    /** Returns the load with the best task weights. */
+    private double predictBalancedLoad(List<Optional<KeySplit>> splits) {
+        double[] ownerLoads = sumOwnerLoads(splits, /* ignoresNoise= */ false);
+        double[] sliceLoads = distributeSlices(ownerLoads, splits);
+        return IntStream.range(0, ownerLoads.length)
+                .mapToDouble(task -> ownerLoads[task] + sliceLoads[task])
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns the load with the task weights that {@code splits} have. */
+    private double predictLoad(List<Optional<KeySplit>> splits) {
+        double[] loads = sumOwnerLoads(splits, /* ignoresNoise= */ true);
+        for (int index = 0; index < routings.size(); index++) {
+            RoutingLoad routing = routings.get(index);
+            splits.get(index).ifPresent(split -> routing.addSliceLoads(split, loads));
+        }
+        return Arrays.stream(loads).max().orElseThrow();
+    }
+
+    private double[] sumOwnerLoads(List<Optional<KeySplit>> splits, boolean ignoresNoise) {
+        double[] loads = baseLoads.clone();
+        for (int index = 0; index < routings.size(); index++) {
+            routings.get(index).addOwnerLoads(splits.get(index), ignoresNoise, loads);
+        }
+        return loads;
+    }
+
+    /** Returns the load from slices for each task, which raises the lowest {@code ownerLoads} to a common value. */
+    private double[] distributeSlices(double[] ownerLoads, List<Optional<KeySplit>> splits) {
+        double totalLoad = IntStream.range(0, routings.size())
+                .mapToDouble(index -> splits.get(index)
+                        .map(routings.get(index)::sumSliceLoads)
+                        .orElse(0.0))
+                .sum();
+        double maxTaskLoad = MAX_TASK_WEIGHT * totalLoad / ownerLoads.length;
+        DoubleFunction<DoubleStream> sliceLoadsAt =
+                target -> Arrays.stream(ownerLoads).map(load -> Math.clamp(target - load, 0, maxTaskLoad));
+        double low = 0;
+        double high = Arrays.stream(ownerLoads).max().orElseThrow() + maxTaskLoad;
+        for (int i = 0; i < BISECTION_COUNT; i++) {
+            double middle = (low + high) / 2;
+            if (sliceLoadsAt.apply(middle).sum() < totalLoad) {
+                low = middle;
+            } else {
+                high = middle;
             }
         }
-        // The planner splits a compound key only if it has a split for each column.
-        return splitsByColumn.values().stream()
-                .filter(split -> routings.stream()
-                        .anyMatch(routing -> routing.contains(split.column())
-                                && splitsByColumn.keySet().containsAll(routing)))
-                .toList();
-    }
-
-    /** Returns {@code candidate}, which has the recent frequent values, or {@code current}, or no split. */
-    public Optional<KeySplit> chooseSplit(KeySplit candidate, @Nullable KeySplit current) {
-        double unsplitLoad = predictLoad(List.of(), candidate.keys());
-        if (unsplitLoad < (current == null ? MIN_LOAD_TO_SPLIT : MIN_LOAD_TO_STAY_SPLIT)) {
-            return Optional.empty();
-        }
-        if (current != null
-                && !hasVanishedKey(current, candidate)
-                && predictLoad(current.keys(), candidate.keys())
-                        < MIN_GAIN_TO_REPLACE * predictLoad(candidate.keys(), candidate.keys())) {
-            return Optional.of(current);
-        }
-        return Optional.of(candidate);
-    }
-
-    /** A split that was chosen while the hot key changed reserves tasks for the former one, and they would stay idle. */
-    private boolean hasVanishedKey(KeySplit current, KeySplit candidate) {
-        return current.keys().stream()
-                .filter(key -> removeNoise(key.share(), getMinShare()) < key.share())
-                .anyMatch(
-                        key -> candidate.keys().stream().noneMatch(other -> Objects.equals(other.text(), key.text())));
-    }
-
-    /**
-     * Assumes that infrequent keys spread evenly. A split key covers tasks in proportion to its planned share, so their
-     * load grows with the ratio of its observed share to that.
-     */
-    private double predictLoad(List<KeySplit.SplitKey> planned, List<KeySplit.SplitKey> observed) {
-        Map<@Nullable String, Double> unsplitShares = new HashMap<>();
-        observed.forEach(key -> unsplitShares.put(key.text(), key.share()));
-        double plannedShare =
-                planned.stream().mapToDouble(KeySplit.SplitKey::share).sum();
-        double unsplitShare = 1;
-        double sliceLoad = 0;
-        for (KeySplit.SplitKey key : planned) {
-            double share = removeNoise(key.share(), Objects.requireNonNullElse(unsplitShares.remove(key.text()), 0.0));
-            unsplitShare -= share;
-            // A key that covers less than one task is averaged with the others there.
-            double coveredTaskCount =
-                    Math.clamp(Slicing.LAYER_COUNT * taskCount * key.share() / plannedShare, 1, taskCount);
-            sliceLoad = Math.max(sliceLoad, plannedShare + (share - key.share()) * taskCount / coveredTaskCount);
-        }
-        double largestShare = unsplitShares.values().stream().reduce(getMinShare(), Math::max);
-        return sliceLoad + unsplitShare + (taskCount - 1) * removeNoise(getMinShare(), largestShare);
-    }
-
-    /** Returns {@code expectedShare} if sampling alone can explain its difference from {@code observedShare}. */
-    private double removeNoise(double expectedShare, double observedShare) {
-        double deviation = Math.sqrt((expectedShare + observedShare) / sampledRowCount);
-        return Math.abs(observedShare - expectedShare) > NOISE_STANDARD_DEVIATIONS * deviation
-                ? observedShare
-                : expectedShare;
+        return sliceLoadsAt.apply(high).toArray();
     }
 }

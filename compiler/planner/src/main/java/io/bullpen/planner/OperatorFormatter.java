@@ -17,6 +17,7 @@ import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.ReferenceTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -104,14 +105,24 @@ final class OperatorFormatter {
         if (slicing.keys().size() > MAX_SPLIT_KEYS) {
             terms.add((slicing.keys().size() - MAX_SPLIT_KEYS) + " more");
         }
-        return routing + " split_by_time=" + terms;
+        return routing + " split_by_time=" + terms + formatWeights(slicing.taskWeights());
+    }
+
+    private static String formatWeights(List<Double> weights) {
+        return weights.isEmpty()
+                ? ""
+                : String.format(
+                        Locale.ROOT, " task_weights=%.2f..%.2f", Collections.min(weights), Collections.max(weights));
     }
 
     String formatRouting(Routing routing) {
         return switch (routing) {
             case Routing.ByHash hash ->
                 "hash" + formatExpressions(routing.keys())
-                        + (hash.keyGroupCount() < KeyGroups.COUNT ? " on " + hash.keyGroupCount() + " tasks" : "");
+                        + (hash.keyGroupCount() < KeyGroups.COUNT ? " on " + hash.keyGroupCount() + " tasks" : "")
+                        + (hash.keyGroupOffset() == 0
+                                ? ""
+                                : " offset=" + (double) hash.keyGroupOffset() / KeyGroups.COUNT);
             case Routing.BySourcePartition _ -> "source-partition" + formatExpressions(routing.keys());
             case Routing.ToSingle _ -> "single";
         };

@@ -13,6 +13,10 @@ public record Partitioning(Strategy strategy, Placement placement) {
         return strategy == Strategy.KEY || strategy == Strategy.TWO_PHASE;
     }
 
+    Partitioning withOperatorGroup(int operatorGroup) {
+        return new Partitioning(strategy, placement.withOperatorGroup(operatorGroup));
+    }
+
     Partitioning withMaxParallelism(int maxParallelism) {
         return new Partitioning(strategy, new Placement(placement.keyIndexes(), maxParallelism));
     }

@@ -48,7 +48,7 @@ final class PlanBuilder {
             remainders = builder.addNextSegments(remainders);
         }
         List<PhysicalNode> nodes = new ArrayList<>();
-        scan.collectNodes(List.of(), nodes);
+        scan.collectNodes(nodes);
         List<PhysicalNode> sliced =
                 SlicePlanner.applySplits(table, DemandPushdown.insertFilters(nodes), choices.keySplits());
         return new PhysicalPlan(ArrivalOrderPlanner.markOrderedAggregates(sliced));

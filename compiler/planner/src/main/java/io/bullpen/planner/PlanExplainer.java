@@ -29,6 +29,7 @@ final class PlanExplainer {
     private final StreamStatistics statistics;
     private final OperatorFormatter formatter;
     private final Map<String, Integer> queryCountsByNodeId = new HashMap<>();
+    private final Map<Object, Integer> exchangeCountsByChannel = new HashMap<>();
 
     /** The query's nodes, from its output to the scan. */
     private final List<PhysicalNode> path = new ArrayList<>();
@@ -49,6 +50,9 @@ final class PlanExplainer {
             } else if (!path.isEmpty() && path.getLast().inputIds().contains(node.id())) {
                 path.add(node);
             }
+            if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
+                exchangeCountsByChannel.merge(exchange.createChannelKey(node.getOnlyInputId()), 1, Integer::sum);
+            }
             for (String inputId : node.inputIds()) {
                 queryCountsByNodeId.merge(inputId, countQueries(node), Integer::sum);
             }
@@ -61,6 +65,7 @@ final class PlanExplainer {
         StringBuilder text = new StringBuilder()
                 .append("Strategy: " + Planner.formatStrategy(query.strategy()) + " (" + describeStrategy() + ")\n")
                 .append(formatCosts())
+                .append(formatOperatorGroup())
                 .append("Result partitions: " + query.partitionCount() + "\n");
         for (int index = 0; index < path.size(); index++) {
             int queryCount = countQueries(path.get(index));
@@ -78,8 +83,16 @@ final class PlanExplainer {
         return text.toString();
     }
 
+    private String formatOperatorGroup() {
+        int group = query.placement().operatorGroup();
+        return group == 0
+                ? ""
+                : "Operator group: " + group
+                        + " (its keys cannot be split by time, so each group routes a key to another task)\n";
+    }
+
     private String formatCosts() {
-        Partitioning chosen = new Partitioning(query.strategy(), query.placement());
+        Partitioning chosen = new Partitioning(query.strategy(), query.placement()).withOperatorGroup(0);
         Map<Partitioning, Double> costs = chooser.estimateCosts(chosen);
         StringBuilder text = new StringBuilder(String.format(
                 Locale.ROOT,
@@ -140,6 +153,13 @@ final class PlanExplainer {
                 Optional.of("reason: the input has " + describeDistribution(index + 1)
                         + (exchange.routing() == null && exchange.slicing() == null
                                 ? " and lacks only the order, so no row changes task"
+                                : "")
+                        + (exchangeCountsByChannel.getOrDefault(
+                                                exchange.createChannelKey(
+                                                        path.get(index).getOnlyInputId()),
+                                                0)
+                                        > 1
+                                ? "; rows are sent once for all exchanges with this routing"
                                 : ""));
             case PhysicalOperator.PaneAggregate pane ->
                 Optional.of(

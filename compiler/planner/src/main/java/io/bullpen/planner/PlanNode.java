@@ -8,6 +8,7 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ final class PlanNode {
         return provided;
     }
 
-    /** Returns the children that are exchanges. */
+    /** Returns the children that are exchanges. Those that merge by fewer keys are first, because their order suits more panes. */
     List<PlanNode> getExchanges() {
         return exchanges;
     }
@@ -75,6 +76,7 @@ final class PlanNode {
         PlanNode child = addChild(deriveChildId(exchange), () -> exchange, provided.deriveAfterExchange(exchange));
         if (!exchanges.contains(child)) {
             exchanges.add(child);
+            exchanges.sort(Comparator.comparingInt(PlanNode::countOrderKeys));
         }
         return child;
     }
@@ -98,13 +100,17 @@ final class PlanNode {
                 : addPipeline(pipeline).reuseExchange(required);
     }
 
-    /** Appends this subtree in preorder. */
-    void collectNodes(List<String> inputIds, List<PhysicalNode> nodes) {
+    /** Appends this tree in preorder. */
+    void collectNodes(List<PhysicalNode> nodes) {
+        collectNodes(List.of(), /* sharesChannel= */ false, nodes);
+    }
+
+    private void collectNodes(List<String> inputIds, boolean sharesChannel, List<PhysicalNode> nodes) {
         PhysicalOperator built = operator.get();
         List<String> currentInputIds = inputIds;
         Collection<PlanNode> consumers = children.values();
         // A filter that is the only consumer of an exchange shares nothing by following it.
-        if (built instanceof Exchange && consumers.size() == 1) {
+        if (built instanceof Exchange && !sharesChannel && consumers.size() == 1) {
             PlanNode consumer = consumers.iterator().next();
             if (consumer.operator.get() instanceof PhysicalOperator.Filter filter) {
                 nodes.add(new PhysicalNode(consumer.id, inputIds, filter));
@@ -113,7 +119,27 @@ final class PlanNode {
             }
         }
         nodes.add(new PhysicalNode(id, currentInputIds, built));
-        consumers.forEach(consumer -> consumer.collectNodes(List.of(id), nodes));
+        for (PlanNode consumer : consumers) {
+            consumer.collectNodes(List.of(id), hasSharedChannel(consumer), nodes);
+        }
+    }
+
+    private boolean hasSharedChannel(PlanNode child) {
+        return exchanges.contains(child)
+                && exchanges.stream()
+                                .filter(other -> other.getChannelKey().equals(child.getChannelKey()))
+                                .count()
+                        > 1;
+    }
+
+    private int countOrderKeys() {
+        return provided.order() == null
+                ? Integer.MAX_VALUE
+                : provided.order().keys().size();
+    }
+
+    private Object getChannelKey() {
+        return ((Exchange) operator.get()).createChannelKey("");
     }
 
     /** An existing exchange is free, and the filters after it can be shared. */

@@ -47,7 +47,11 @@ public final class Planner {
      */
     public static Partitioning choosePartitioning(
             LogicalPlan plan, @Nullable Strategy forced, PlanningContext context) {
-        StrategyChooser chooser = new StrategyChooser(plan, context);
+        return OperatorGroupChooser.assignGroup(
+                plan, chooseRouting(new StrategyChooser(plan, context), forced), context);
+    }
+
+    private static Partitioning chooseRouting(StrategyChooser chooser, @Nullable Strategy forced) {
         if (forced == null) {
             return chooser.chooseCheapest(null);
         }

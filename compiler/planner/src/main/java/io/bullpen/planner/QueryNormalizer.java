@@ -136,6 +136,9 @@ final class QueryNormalizer {
         Segment.Input input = finishInput(
                 over, listArguments(calls.stream().map(OverCall::aggregate).toList()));
         boolean sliced = segments.isEmpty() && query.strategy() == Strategy.TIME;
+        if (segments.isEmpty() && query.placement().operatorGroup() != 0) {
+            distinguishInput(List.of("group", query.placement().operatorGroup()));
+        }
         inputName = Digest.createName(sliced ? "sliced_over" : "over", inputName);
         List<StartedCall> startedCalls = new ArrayList<>();
         for (OverCall call : calls) {
@@ -277,12 +280,15 @@ final class QueryNormalizer {
 
     private Routing choosePlacement(List<Expression> keys, String rowsName) {
         Placement chosen = query.placement();
-        if (segments.isEmpty() && !chosen.equals(Placement.DEFAULT)) {
+        if (segments.isEmpty()
+                && (chosen.getKeyGroupOffset() != 0
+                        || !chosen.withOperatorGroup(0).equals(Placement.DEFAULT))) {
             return new Routing.ByHash(
                     chosen.keyIndexes().isEmpty()
                             ? keys
                             : chosen.keyIndexes().stream().map(keys::get).toList(),
-                    chosen.maxParallelism());
+                    chosen.maxParallelism(),
+                    chosen.getKeyGroupOffset());
         }
         boolean forcedSingle = query.strategy() == Strategy.SINGLE && segments.isEmpty();
         return provided.findGrouping(forcedSingle ? List.of() : keys)

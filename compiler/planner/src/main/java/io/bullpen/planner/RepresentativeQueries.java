@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Reduces running queries to a few with the same shareable operators, so that costing stays fast beside thousands. */
 final class RepresentativeQueries {
@@ -50,12 +51,17 @@ final class RepresentativeQueries {
         return selected;
     }
 
-    /** Returns the routings by which {@code queries} exchange source rows. */
+    /** Returns the routings by which {@code queries} exchange source rows. The most used is first, so it wins a tie. */
     static List<Routing> listRowRoutings(List<StandingQuery> queries) {
-        return queries.stream()
+        Map<Routing, Long> counts = queries.stream()
                 .filter(query -> query.strategy() == Strategy.KEY)
-                .map(query -> getFirstOperator(query).input().placement())
-                .distinct()
+                .collect(Collectors.groupingBy(
+                        query -> getFirstOperator(query).input().placement(),
+                        LinkedHashMap::new,
+                        Collectors.counting()));
+        return counts.entrySet().stream()
+                .sorted(Map.Entry.<Routing, Long>comparingByValue().reversed())
+                .map(Map.Entry::getKey)
                 .toList();
     }
 

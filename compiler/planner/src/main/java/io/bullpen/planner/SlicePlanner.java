@@ -2,8 +2,6 @@ package io.bullpen.planner;
 
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateFunction;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -13,24 +11,26 @@ import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies key splits to the exchanges of source rows. Filters, joins, panes, outputs and the first OVER operator accept
  * sliced rows. Before any other operator, this pass inserts an exchange that returns them to the owner of their key,
- * or lets the preceding pane do so. It changes no node ID or placement, so state is unaffected.
+ * or lets the preceding pane do so. An OVER operator that needs all rows of a key moves behind an unsliced twin of the
+ * exchange, which shares its channel. No stateful node changes its ID or placement, so state is unaffected.
  */
 final class SlicePlanner {
     /** Each slice receives a frame per step, so a longer frame would cost more than splitting its key saves. */
     private static final int MAX_SPLIT_FRAME_ROWS = 4096;
+
+    private static final String OWNER_SUFFIX = "$owner";
 
     private final StreamTable table;
     private final List<KeySplit> splits;
@@ -97,29 +97,49 @@ final class SlicePlanner {
             addUnchanged(node);
             return;
         }
+        if (slicing.column() != null) {
+            PhysicalNode twin = new PhysicalNode(node.id() + OWNER_SUFFIX, node.inputIds(), exchange);
+            moveUnsplittableOvers(node.id(), twin.id());
+            if (!getConsumers(twin.id()).isEmpty()) {
+                addUnchanged(twin);
+            }
+        }
         resultsById.put(node.id(), node.withOperator(new Exchange(exchange.routing(), exchange.order(), slicing)));
         addSlicedConsumers(
                 node, new SlicedRows(slicing, owner, true, reachesOperator(node, SlicePlanner::isSplittableOver)));
     }
 
-    /** A compound key is frequent only if each of its columns is split. Any one suffices, so it takes the cheapest. */
-    private @Nullable Slicing chooseSlicing(Routing routing) {
-        if (isNarrow(routing)) {
-            return null;
-        }
-        NavigableMap<Double, Slicing> slicingsByShare = new TreeMap<>();
-        for (Expression key : routing.keys()) {
-            Optional<KeySplit> split = splits.stream()
-                    .filter(candidate -> key.equals(new ColumnReference(candidate.column(), key.type())))
-                    .findFirst();
-            if (split.isEmpty()) {
-                return null;
+    /** Moves those descendants of {@code nodeId} to {@code twinId}, behind copies of their filters and joins. */
+    private void moveUnsplittableOvers(String nodeId, String twinId) {
+        List<PhysicalNode> kept = new ArrayList<>();
+        List<PhysicalNode> moved = new ArrayList<>();
+        for (PhysicalNode node : getConsumers(nodeId)) {
+            if (node.operator() instanceof PhysicalOperator.Over over && !canSplitKeys(over.calls())) {
+                moved.add(node.withInputs(List.of(twinId)));
+            } else if (node.operator() instanceof PhysicalOperator.RowWise) {
+                PhysicalNode copy = new PhysicalNode(node.id() + OWNER_SUFFIX, List.of(twinId), node.operator());
+                moveUnsplittableOvers(node.id(), copy.id());
+                if (!getConsumers(copy.id()).isEmpty()) {
+                    moved.add(copy);
+                }
+                if (!getConsumers(node.id()).isEmpty()) {
+                    kept.add(node);
+                }
+            } else {
+                kept.add(node);
             }
-            slicingsByShare.put(
-                    split.get().sumShares(),
-                    new Slicing((ColumnReference) key, split.get().keys()));
         }
-        return slicingsByShare.isEmpty() ? null : slicingsByShare.firstEntry().getValue();
+        consumersByNodeId.put(nodeId, kept);
+        consumersByNodeId.put(twinId, moved);
+    }
+
+    private @Nullable Slicing chooseSlicing(Routing routing) {
+        return isNarrow(routing)
+                ? null
+                : splits.stream()
+                        .flatMap(split -> split.findSlicing(routing).stream())
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** Slices go to all tasks, which would undo the choice of fewer. */

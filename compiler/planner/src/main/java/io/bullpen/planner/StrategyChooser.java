@@ -111,7 +111,7 @@ final class StrategyChooser {
                 .map(Partitioning::of)
                 .toList();
         defaults.forEach(partitioning -> addEstimate(totals, reduced, partitioning));
-        for (List<Integer> keyIndexes : listOtherRoutingKeys(reduced)) {
+        for (List<Integer> keyIndexes : listOtherRoutingKeys()) {
             Placement placement = new Placement(keyIndexes, KeyGroups.COUNT);
             defaults.stream()
                     .filter(Partitioning::routesByKey)
@@ -141,14 +141,14 @@ final class StrategyChooser {
                 _ -> reduced.addQuery(createCandidate(partitioning)).estimateNanosPerEvent());
     }
 
-    /** Returns each single key, the whole key and the parts that running queries route by, except the default. */
-    private Set<List<Integer>> listOtherRoutingKeys(PlanningContext reduced) {
+    /** Returns the parts that running queries route by, each single key and the whole key, except the default. */
+    private Set<List<Integer>> listOtherRoutingKeys() {
         List<Expression> keys = segment.input().keys();
         return Stream.of(
+                        RepresentativeQueries.listRowRoutings(context.running()).stream()
+                                .map(Routing::keys),
                         keys.stream().map(List::of),
-                        Stream.of(keys),
-                        RepresentativeQueries.listRowRoutings(reduced.running()).stream()
-                                .map(Routing::keys))
+                        Stream.of(keys))
                 .flatMap(Function.identity())
                 .filter(part -> !part.isEmpty()
                         && keys.containsAll(part)

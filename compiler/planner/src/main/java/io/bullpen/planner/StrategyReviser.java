@@ -21,9 +21,12 @@ public final class StrategyReviser {
     /** The factor by which a switch must lower the cost of the dataflow. It is well above the noise of a sample. */
     private static final double MIN_GAIN = 1.1;
 
+    /** In a large plan, this gain in all tasks together suffices. It is less than one exchange costs. */
+    private static final double MIN_GAIN_NANOS = 30;
+
     private StrategyReviser() {}
 
-    /** Returns the choices of {@code context} after the best switch among the queries {@code revisableIds}, if one pays. */
+    /** Returns the choices of {@code context} after each switch among the queries {@code revisableIds} that pays, if any does. */
     public static Optional<PlanChoices> reviseStrategies(PlanningContext context, Set<Integer> revisableIds) {
         Map<Routing, List<Integer>> queryIdsByRouting = new LinkedHashMap<>();
         for (StandingQuery query : context.running()) {
@@ -38,23 +41,25 @@ public final class StrategyReviser {
             return Optional.empty();
         }
         PlanningContext reduced = context.withRunning(RepresentativeQueries.selectDistinct(context.running()));
-        double bestNanos = reduced.estimateNanosPerEvent() / MIN_GAIN;
-        PlanChoices best = null;
+        double bestNanos = reduced.estimateNanosPerEvent();
+        PlanChoices best = context.choices();
         for (List<Integer> queryIds : queryIdsByRouting.values()) {
             for (Strategy strategy : List.of(Strategy.KEY, Strategy.TWO_PHASE)) {
-                SortedMap<Integer, Strategy> strategies =
-                        new TreeMap<>(context.choices().strategies());
+                SortedMap<Integer, Strategy> strategies = new TreeMap<>(best.strategies());
                 strategies.keySet().retainAll(revisableIds);
                 queryIds.forEach(id -> strategies.put(id, strategy));
-                PlanChoices choices = context.choices().withStrategies(strategies);
+                PlanChoices choices = best.withStrategies(strategies);
                 double nanos = reduced.withChoices(choices).estimateNanosPerEvent();
-                if (nanos < bestNanos) {
+                if (Math.min(
+                                nanos * MIN_GAIN,
+                                nanos + MIN_GAIN_NANOS / context.statistics().taskCount())
+                        < bestNanos) {
                     bestNanos = nanos;
                     best = choices;
                 }
             }
         }
-        return Optional.ofNullable(best).filter(choices -> !choices.equals(context.choices()));
+        return Optional.of(best).filter(choices -> !choices.equals(context.choices()));
     }
 
     /** Returns the routing of {@code query} if KEY and TWO_PHASE both apply to it, and it has one of them. */

@@ -1,19 +1,29 @@
 package io.bullpen.statistics;
 
+import io.bullpen.data.Position;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.cost.RecentRows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.apache.datasketches.frequencies.ErrorType;
 import org.apache.datasketches.frequencies.FrequentItemsSketch;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the recent reports of a dataflow's readers. An interval without rows displaces nothing. */
-public final class SampleWindow {
+public final class SampleWindow implements RecentRows {
     private static final int RECENT_INTERVAL_COUNT = 2;
+    private static final int MIN_COMPOUND_KEY_ROWS = 5;
 
     private final StreamTable table;
     private final SplittableRandom random = new SplittableRandom(0);
@@ -51,14 +61,14 @@ public final class SampleWindow {
         return true;
     }
 
-    /** Returns the number of sampled rows from which {@link #listFrequentValues} is estimated. */
+    @Override
     public int countRecentRows() {
         return recentIntervals.stream()
                 .mapToInt(SampleInterval::getSampledCount)
                 .sum();
     }
 
-    /** Returns the values with at least {@code minShare} of the rows of the last two intervals, most frequent first. */
+    @Override
     public List<KeySplit.SplitKey> listFrequentValues(int columnIndex, double minShare) {
         FrequentItemsSketch<Optional<Object>> merged = SampleInterval.createSketch();
         recentIntervals.forEach(interval -> merged.merge(interval.getSketch(columnIndex)));
@@ -68,6 +78,36 @@ public final class SampleWindow {
                 .map(entry -> new KeySplit.SplitKey(
                         entry.getItem().map(Object::toString).orElse(null), entry.getEstimate() / totalWeight))
                 .toList();
+    }
+
+    @Override
+    public Map<List<@Nullable String>, Double> findFrequentKeys(List<Integer> columnIndexes, double minShare) {
+        Map<List<@Nullable String>, Double> shares = new LinkedHashMap<>();
+        if (columnIndexes.size() == 1) {
+            listFrequentValues(columnIndexes.getFirst(), minShare)
+                    .forEach(value -> shares.put(Collections.singletonList(value.text()), value.share()));
+            return shares;
+        }
+        // There is no sketch of several columns, so it counts the fewer rows that the intervals retain.
+        List<SampledRow> recentRows = recentIntervals.stream()
+                .flatMap(interval -> interval.listRows().stream())
+                .toList();
+        for (SampledRow row : recentRows) {
+            List<@Nullable String> key = new ArrayList<>();
+            columnIndexes.forEach(index -> key.add(Objects.toString(row.values().get(index), null)));
+            shares.merge(key, 1.0 / recentRows.size(), Double::sum);
+        }
+        shares.values().removeIf(share -> share < minShare || share * recentRows.size() < MIN_COMPOUND_KEY_ROWS);
+        return shares;
+    }
+
+    /** Uses all retained rows, because a late report would halve the share of its reader in two intervals. */
+    @Override
+    public Map<Integer, Double> findPartitionShares() {
+        return rows.stream()
+                .collect(Collectors.groupingBy(
+                        row -> Position.getPartition(row.sequence()),
+                        Collectors.summingDouble(_ -> 1.0 / rows.size())));
     }
 
     public StreamSample createSample() {

@@ -155,6 +155,19 @@ class SampledPlanningTest {
     }
 
     @Test
+    void spreadsRangeFramesOverGroupsOnlyIfAKeyIsFrequent() {
+        StreamStatistics skewed = sampleStream(1_000_000, _ -> random.nextBoolean() ? 0 : random.nextInt(1000));
+
+        assertThat(listOperatorGroups("RANGE INTERVAL '1' SECOND", skewed))
+                .startsWith(1, 1)
+                .contains(2, 3);
+        assertThat(listOperatorGroups(
+                        "RANGE INTERVAL '1' SECOND", sampleStream(1_000_000, _ -> random.nextInt(50_000))))
+                .containsOnly(1);
+        assertThat(listOperatorGroups("ROWS 9", skewed)).containsOnly(0);
+    }
+
+    @Test
     void limitsParallelismOnlyIfOneReaderWouldSendToManyTasks() {
         IntUnaryOperator drawKey = _ -> random.nextInt(1000);
 
@@ -192,6 +205,17 @@ class SampledPlanningTest {
                 taskCount,
                 readerOfPartition,
                 _ -> new ReferenceRows(owners));
+    }
+
+    private static List<Integer> listOperatorGroups(String frame, StreamStatistics statistics) {
+        List<StandingQuery> running = new ArrayList<>();
+        for (int id = 0; id < 10; id++) {
+            String sql = FRAME_BY_NAME.replace("ROWS 9", frame) + "WHERE amount <> " + id;
+            Partitioning chosen = choosePartitioning(sql, statistics, running.toArray(StandingQuery[]::new));
+            running.add(new StandingQuery(id, "q" + id, translateQuery(sql), 0, chosen.strategy(), DataFormat.JSON, 1)
+                    .withPlacement(chosen.placement()));
+        }
+        return running.stream().map(query -> query.placement().operatorGroup()).toList();
     }
 
     private static Strategy chooseStrategy(String sql, StreamStatistics statistics, StandingQuery... running) {

@@ -4,11 +4,14 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.runtime.ColumnReader;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Buffers rows of one column, and writes the part that each task receives.
+ * Buffers rows of one column, and writes the part that each task receives. It reorders and packs the rows for all tasks in
+ * one pass, while the column is in the cache.
  *
  * <pre>
  * | flags: byte | a mark per row, if MARKED | new strings, if VARCHAR | words | high words, if WIDE |
@@ -18,63 +21,92 @@ final class ColumnEncoder {
     static final int MARKED = 1;
     static final int WIDE = 2;
 
-    private final Vector buffered;
-    private final Vector selected;
+    private final ColumnReader reader;
+    private final Vector buffer;
+    private final WordCodec.PackedWords words = new WordCodec.PackedWords();
+    private final WordCodec.PackedWords highWords = new WordCodec.PackedWords();
     private final @Nullable StringEncoder strings;
-    private int bufferedRowCount;
+    /** Is {@code buffer}, or else the current batch. */
+    private Vector rows;
 
-    ColumnEncoder(SqlType type, int taskCount) {
-        buffered = new Vector(type);
-        selected = new Vector(type);
+    private byte[] marks = {};
+
+    ColumnEncoder(SqlType type, ColumnReader reader, int taskCount) {
+        this.reader = reader;
+        buffer = new Vector(type);
+        rows = buffer;
         strings = type.kind() == TypeKind.VARCHAR ? new StringEncoder(taskCount) : null;
     }
 
-    /** Returns false if {@code batch} has another dictionary than the buffered rows. */
-    boolean canAppend(Vector batch) {
-        return strings == null || batch.getDictionary().equals(buffered.getDictionary());
+    /** Returns false if the current batch has another dictionary than the buffered rows. */
+    boolean canAppendBatch() {
+        return strings == null || reader.read().getDictionary().equals(buffer.getDictionary());
     }
 
-    /** Copies a batch to {@code firstRow} onward. Row 0 discards the buffered rows. */
-    void bufferRows(int firstRow, Vector batch, int rowCount) {
+    /** Takes the current batch in place of buffered rows. The caller writes them before that batch ends. */
+    void borrowBatch() {
+        rows = reader.read();
+    }
+
+    /** Copies the current batch to {@code firstRow} onward. Row 0 discards the buffered rows. */
+    void bufferBatch(int firstRow, int rowCount) {
+        Vector batch = reader.read();
+        rows = buffer;
         if (firstRow == 0) {
-            buffered.reset(0);
+            buffer.reset(0);
         }
-        bufferedRowCount = firstRow + rowCount;
-        buffered.ensureCapacity(bufferedRowCount);
-        System.arraycopy(batch.getWords(), 0, buffered.getWords(), firstRow, rowCount);
+        buffer.ensureCapacity(firstRow + rowCount);
+        System.arraycopy(batch.getWords(), 0, buffer.getWords(), firstRow, rowCount);
         if (batch.hasMarks()) {
-            System.arraycopy(batch.useMarks(), 0, buffered.useMarks(), firstRow, rowCount);
+            System.arraycopy(batch.useMarks(), 0, buffer.useMarks(), firstRow, rowCount);
         }
         if (batch.isWide()) {
             for (int row = 0; row < rowCount; row++) {
-                buffered.setWide(firstRow + row, batch.getHighWord(row), batch.getWords()[row]);
+                buffer.setWide(firstRow + row, batch.getHighWord(row), batch.getWords()[row]);
             }
         }
         if (strings != null) {
-            buffered.setDictionary(batch.getDictionary());
-            strings.prefetchCodes(rowCount);
+            buffer.setDictionary(batch.getDictionary());
         }
     }
 
-    /** Writes the given ascending {@code rows}, each of which is written once. */
-    void writeRows(int task, int[] rows, int rowCount, ByteWriter target) {
-        Vector column = buffered;
-        if (rowCount < bufferedRowCount) {
-            selected.gather(buffered, rows, rowCount);
-            column = selected;
-        }
-        target.writeByte((column.hasMarks() ? MARKED : 0) | (column.isWide() ? WIDE : 0));
-        if (column.hasMarks()) {
-            target.writeBytes(column.useMarks(), 0, rowCount);
+    /** Prepares the first {@code count} of {@code order}, which are indexes among the {@code rowCount} buffered rows. */
+    void packRows(int rowCount, int[] order, int count) {
+        if (rows.hasMarks()) {
+            marks = ByteArrays.grow(marks, count, 0);
+            gatherMarks(rows.useMarks(), order, count, marks);
         }
         if (strings != null) {
-            strings.encodeStrings(task, column, rowCount, target);
+            strings.gatherCodes(rows, order, count);
+        } else {
+            words.packWords(rows.getWords(), rowCount, order, count);
         }
-        WordCodec.writeWords(target, column.getWords(), rowCount);
-        if (column.isWide()) {
-            long[] highWords = new long[rowCount];
-            Arrays.setAll(highWords, column::getHighWord);
-            WordCodec.writeWords(target, highWords, rowCount);
+        if (rows.isWide()) {
+            long[] unpacked = new long[rowCount];
+            Arrays.setAll(unpacked, rows::getHighWord);
+            highWords.packWords(unpacked, rowCount, order, count);
+        }
+    }
+
+    /** Writes the range {@code [start, end)} of the packed rows. */
+    void writeRows(int task, int start, int end, ByteWriter target) {
+        target.writeByte((rows.hasMarks() ? MARKED : 0) | (rows.isWide() ? WIDE : 0));
+        if (rows.hasMarks()) {
+            target.writeBytes(marks, start, end - start);
+        }
+        if (strings != null) {
+            strings.writeStrings(task, rows.hasMarks() ? marks : null, start, end, target);
+        } else {
+            words.writeRange(start, end, target);
+        }
+        if (rows.isWide()) {
+            highWords.writeRange(start, end, target);
+        }
+    }
+
+    private static void gatherMarks(byte[] source, int[] order, int count, byte[] target) {
+        for (int i = 0; i < count; i++) {
+            target[i] = source[order[i]];
         }
     }
 }

@@ -2,15 +2,13 @@ package io.bullpen.exchange;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
-import io.bullpen.data.SqlType;
-import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.runtime.BoundColumns;
-import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StageLink;
-import io.bullpen.runtime.Step;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Divides the rows of a step among tasks.
  *
  * <pre>
- * frame: | row count: varint | columns |
+ * frame: | row count of each {@link Lane}: varint | columns |
  * </pre>
  *
  * <p>With few tasks it encodes each batch while that is in the cache. With many, it first collects enough rows to
@@ -30,112 +28,140 @@ import org.jspecify.annotations.Nullable;
 final class ExchangeSender {
     private static final int TARGET_FRAME_ROWS = 256;
 
+    private final InputBinder input;
     private final Router router;
     private final BoundColumns routingKeys;
-    private final List<ColumnReader> readers = new ArrayList<>();
     private final List<ColumnEncoder> encoders = new ArrayList<>();
     private final StageLink.Outbox outbox;
-
-    /** By task index. An element is null until its task first gets a row. */
-    private final @Nullable Destination[] destinations;
-
-    /** The destinations of the buffered rows. */
-    private final List<Destination> pendingDestinations = new ArrayList<>();
-
-    private final @Nullable SliceRouter sliceRouter;
-    private final @Nullable ColumnReader timeColumn;
+    private final int taskCount;
+    private @Nullable SliceRouter sliceRouter;
+    private boolean sendsAllRowsToOwners;
     private int bufferedRowCount;
+    /** An entry is a buffered row and its destination, which is the index of a task's lane. */
+    private int[] entryRows = {};
 
-    /** The buffered rows for one task. */
-    private static final class Destination {
-        final int task;
-        int[] rows = {};
-        int rowCount;
+    private int[] entryDestinations = {};
+    private int entryCount;
+    private int[] sortedRows = {};
+    private int[] destinationEnds = {};
 
-        Destination(int task) {
-            this.task = task;
-        }
-
-        void addRow(int row) {
-            if (rowCount == rows.length) {
-                rows = Arrays.copyOf(rows, 2 * rowCount + 1);
-            }
-            rows[rowCount++] = row;
-        }
-    }
-
-    ExchangeSender(
-            Routing routing, @Nullable Slicing slicing, InputBinder input, StageLink.Outbox outbox, int taskCount) {
+    ExchangeSender(Routing routing, InputBinder input, StageLink.Outbox outbox, int taskCount) {
+        this.input = input;
         this.outbox = outbox;
-        sliceRouter = slicing == null ? null : new SliceRouter(slicing, input);
-        timeColumn = slicing == null ? null : input.bind(PhysicalOperator.TIME);
+        this.taskCount = taskCount;
         router = new Router(routing);
         routingKeys = new BoundColumns(routing.keys(), input);
-        destinations = new Destination[taskCount];
     }
 
-    void addColumn(SqlType type, ColumnReader reader) {
-        readers.add(reader);
-        encoders.add(new ColumnEncoder(type, destinations.length));
-    }
-
-    void beginStep(Step step) {
-        if (sliceRouter != null) {
-            sliceRouter.beginStep(step);
+    /** Makes it send what an exchange with {@code slicing} needs. All slicings that are not null must be equal. */
+    void addSlicing(@Nullable Slicing slicing) {
+        if (slicing == null) {
+            sendsAllRowsToOwners = true;
+        } else if (sliceRouter == null) {
+            sliceRouter = new SliceRouter(slicing, input, taskCount);
         }
+    }
+
+    SliceRouter getSliceRouter() {
+        return Objects.requireNonNull(sliceRouter);
+    }
+
+    void addColumn(Expression column) {
+        encoders.add(new ColumnEncoder(column.type(), input.bind(column), taskCount));
     }
 
     void addBatch(int rowCount) {
-        for (int i = 0; i < readers.size(); i++) {
-            if (!encoders.get(i).canAppend(readers.get(i).read())) {
+        for (ColumnEncoder encoder : encoders) {
+            if (bufferedRowCount > 0 && !encoder.canAppendBatch()) {
                 sendBufferedRows();
             }
         }
-        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
-        if (sliceRouter != null && timeColumn != null) {
-            sliceRouter.assignSlices(keyGroups, timeColumn.read().getWords(), rowCount);
-        }
-        assignRows(keyGroups, rowCount);
-        for (int i = 0; i < readers.size(); i++) {
-            encoders.get(i).bufferRows(bufferedRowCount, readers.get(i).read(), rowCount);
+        addEntries(rowCount);
+        boolean full = bufferedRowCount + rowCount >= TARGET_FRAME_ROWS * taskCount;
+        for (ColumnEncoder encoder : encoders) {
+            if (full && bufferedRowCount == 0) {
+                encoder.borrowBatch();
+            } else {
+                encoder.bufferBatch(bufferedRowCount, rowCount);
+            }
         }
         bufferedRowCount += rowCount;
-        if (bufferedRowCount >= TARGET_FRAME_ROWS * destinations.length) {
+        if (full) {
             sendBufferedRows();
         }
     }
 
     void sendBufferedRows() {
-        for (Destination destination : pendingDestinations) {
-            outbox.sendFrame(destination.task, frame -> writeRows(destination, frame));
-            destination.rowCount = 0;
+        if (bufferedRowCount == 0) {
+            return;
         }
-        pendingDestinations.clear();
-        bufferedRowCount = 0;
-    }
-
-    private void writeRows(Destination destination, ByteWriter frame) {
-        frame.writeVarint(destination.rowCount);
+        sortEntries();
         for (ColumnEncoder encoder : encoders) {
-            encoder.writeRows(destination.task, destination.rows, destination.rowCount, frame);
+            encoder.packRows(bufferedRowCount, sortedRows, entryCount);
         }
-    }
-
-    private void assignRows(int[] keyGroups, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            int task = KeyGroups.getOwner(keyGroups[row], destinations.length);
-            Destination destination = destinations[task];
-            if (destination == null || destination.rowCount == 0) {
-                destination = addPendingDestination(task);
+        for (int task = 0; task < taskCount; task++) {
+            int receiver = task;
+            if (getFirstEntry(task * Lane.COUNT) < getFirstEntry((task + 1) * Lane.COUNT)) {
+                outbox.sendFrame(task, frame -> writeFrame(receiver, frame));
             }
-            destination.addRow(bufferedRowCount + row);
+        }
+        bufferedRowCount = 0;
+        entryCount = 0;
+    }
+
+    private void addEntries(int rowCount) {
+        int firstEntry = entryCount;
+        int maxCount = firstEntry + (sliceRouter != null && sendsAllRowsToOwners ? 2 : 1) * rowCount;
+        entryRows = IntArrays.grow(entryRows, maxCount, firstEntry);
+        entryDestinations = IntArrays.grow(entryDestinations, maxCount, firstEntry);
+        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            entryRows[firstEntry + row] = bufferedRowCount + row;
+            entryDestinations[firstEntry + row] = Lane.UNSPLIT.toIndex(KeyGroups.getOwner(keyGroups[row], taskCount));
+        }
+        entryCount += rowCount;
+        if (sliceRouter != null) {
+            redirectSlicedRows(sliceRouter, firstEntry, rowCount);
         }
     }
 
-    private Destination addPendingDestination(int task) {
-        Destination destination = Objects.requireNonNullElseGet(destinations[task], () -> new Destination(task));
-        destinations[task] = destination;
-        pendingDestinations.add(destination);
-        return destination;
+    private void redirectSlicedRows(SliceRouter slices, int firstEntry, int rowCount) {
+        slices.assignSlices(rowCount, (row, task) -> {
+            if (sendsAllRowsToOwners) {
+                entryRows[entryCount] = bufferedRowCount + row;
+                entryDestinations[entryCount++] = entryDestinations[firstEntry + row] + Lane.OWNER_COPY.toIndex(0);
+            }
+            entryDestinations[firstEntry + row] = Lane.SLICE.toIndex(task);
+        });
+    }
+
+    /** Fills {@code sortedRows} and {@code destinationEnds} by a stable counting sort. */
+    private void sortEntries() {
+        sortedRows = IntArrays.grow(sortedRows, entryCount, 0);
+        destinationEnds = IntArrays.ensureCapacity(destinationEnds, taskCount * Lane.COUNT);
+        int[] offsets = destinationEnds;
+        Arrays.fill(offsets, 0);
+        for (int entry = 0; entry < entryCount; entry++) {
+            offsets[entryDestinations[entry]]++;
+        }
+        TimeSorter.replaceCountsByOffsets(offsets, offsets.length);
+        for (int entry = 0; entry < entryCount; entry++) {
+            sortedRows[offsets[entryDestinations[entry]]++] = entryRows[entry];
+        }
+    }
+
+    private void writeFrame(int task, ByteWriter frame) {
+        int firstDestination = task * Lane.COUNT;
+        for (int destination = firstDestination; destination < firstDestination + Lane.COUNT; destination++) {
+            frame.writeVarint((long) destinationEnds[destination] - getFirstEntry(destination));
+        }
+        for (ColumnEncoder encoder : encoders) {
+            encoder.writeRows(
+                    task, getFirstEntry(firstDestination), getFirstEntry(firstDestination + Lane.COUNT), frame);
+        }
+    }
+
+    private int getFirstEntry(int destination) {
+        return destination == 0 ? 0 : destinationEnds[destination - 1];
     }
 }

@@ -4,7 +4,6 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.over.SliceBoundaries;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -20,10 +19,10 @@ public final class Router {
 
     public Router(Routing routing) {
         this.routing = routing;
-        int mask = routing instanceof Routing.ByHash hash ? -(KeyGroups.COUNT / hash.keyGroupCount()) : 0;
+
         hashMapper = new HashMapper((hashes, count, results) -> {
             for (int i = 0; i < count; i++) {
-                results[i] = KeyGroups.fromHash(hashes[i]) & mask;
+                results[i] = ((Routing.ByHash) routing).toKeyGroup(hashes[i]);
             }
         });
     }
@@ -69,10 +68,9 @@ public final class Router {
             }
             case Routing.BySourcePartition source -> {
                 keyGroups = IntArrays.grow(keyGroups, rowCount, 0);
-                SourcePartitioning partitioning = source.partitioning();
+
                 for (int row = 0; row < rowCount; row++) {
-                    keyGroups[row] = KeyGroups.getFirst(
-                            partitioning.computePartition(keys[0], row), partitioning.partitionCount());
+                    keyGroups[row] = source.toKeyGroup(keys[0], row);
                 }
                 yield keyGroups;
             }

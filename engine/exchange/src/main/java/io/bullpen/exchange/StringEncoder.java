@@ -8,14 +8,16 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the strings of a column by <em>channel codes</em>, which number the strings that one task has received.
  *
  * <pre>
- * | known string count: varint | new string count: varint | for each new string: length: varint, bytes |
+ * | known string count: varint | new string count: varint | for each new string: length: varint, bytes | channel codes |
  * </pre>
  *
  * <p>A channel restarts with no known strings when the input dictionary is replaced, or when it exceeds its share of
@@ -34,6 +36,7 @@ final class StringEncoder {
     private StringDictionary dictionary = new StringDictionary();
 
     private int lastChannelId;
+    private int[] rowCodes = {};
 
     /**
      * For each dictionary code, the ID of the last channel that used it and its code there. A routing key uses one
@@ -55,16 +58,22 @@ final class StringEncoder {
         maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
     }
 
-    /** Prepares to encode {@code rowCount} rows for all tasks together. */
-    void prefetchCodes(int rowCount) {
-        Prefetcher.prefetchTable(recentUses, Math.min(recentUses.length, dictionary.size()), rowCount);
-    }
-
-    /** Replaces the words of {@code rows} by channel codes, and writes the strings that are new to {@code task}. */
-    void encodeStrings(int task, Vector rows, int rowCount, ByteWriter target) {
+    /** Takes the first {@code count} of {@code order} as the rows for all tasks together. */
+    void gatherCodes(Vector rows, int[] order, int count) {
         if (!rows.getDictionary().equals(dictionary)) {
             replaceDictionary(rows.getDictionary());
         }
+        rowCodes = IntArrays.grow(rowCodes, count, 0);
+        long[] words = rows.getWords();
+        for (int i = 0; i < count; i++) {
+            rowCodes[i] = (int) words[order[i]];
+        }
+        recentUses = LongArrays.grow(recentUses, dictionary.size());
+        Prefetcher.prefetchTable(recentUses, dictionary.size(), count);
+    }
+
+    /** Writes the range {@code [start, end)} of the gathered rows, after those of its strings that are new to {@code task}. */
+    void writeStrings(int task, byte @Nullable [] marks, int start, int end, ByteWriter target) {
         Channel channel = channelsByReceiver.get(task);
         if (channel == null || channel.knownBytes > maxChannelBytes) {
             channel = new Channel(++lastChannelId);
@@ -72,7 +81,11 @@ final class StringEncoder {
         }
         target.writeVarint(channel.codes.size());
         newCodes.clear();
-        translateCodes(channel, rows, rowCount);
+        if (marks == null || replaceMarkedCodes(rowCodes, marks, start, end)) {
+            translateCodes(channel, start, end);
+        } else {
+            Arrays.fill(rowCodes, start, end, 0);
+        }
         target.writeVarint(newCodes.size());
         for (int i = 0; i < newCodes.size(); i++) {
             int code = newCodes.getInt(i);
@@ -80,34 +93,29 @@ final class StringEncoder {
             target.writeBytes(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
             channel.knownBytes += dictionary.getLength(code) + ENTRY_OVERHEAD_BYTES;
         }
+        WordCodec.writeCodes(target, rowCodes, start, end, channel.codes.size());
     }
 
-    private void translateCodes(Channel channel, Vector rows, int rowCount) {
-        recentUses = LongArrays.grow(recentUses, dictionary.size());
+    private void translateCodes(Channel channel, int start, int end) {
         long[] uses = recentUses;
-        long[] words = rows.getWords();
-        if (rows.hasMarks() && !replaceMarkedWords(words, rows.useMarks(), rowCount)) {
-            Arrays.fill(words, 0, rowCount, 0);
-            return;
-        }
-        for (int row = 0; row < rowCount; row++) {
-            long use = uses[(int) words[row]];
-            words[row] = (int) (use >>> Integer.SIZE) == channel.id ? (int) use : assignCode(channel, (int) words[row]);
+        int[] codes = rowCodes;
+        for (int row = start; row < end; row++) {
+            long use = uses[codes[row]];
+            codes[row] = (int) (use >>> Integer.SIZE) == channel.id ? (int) use : assignCode(channel, codes[row]);
         }
     }
 
     /** Gives marked rows the code of a present row, without a branch per row. Returns false if no row is present. */
-    private static boolean replaceMarkedWords(long[] words, byte[] marks, int rowCount) {
-        int presentRow = 0;
+    private static boolean replaceMarkedCodes(int[] codes, byte[] marks, int start, int end) {
+        int presentRow = start;
         while (marks[presentRow] != Vector.PRESENT) {
-            if (++presentRow == rowCount) {
+            if (++presentRow == end) {
                 return false;
             }
         }
-        long presentWord = words[presentRow];
-        for (int row = 0; row < rowCount; row++) {
-            long markedMask = -(long) marks[row] >> 63;
-            words[row] ^= (words[row] ^ presentWord) & markedMask;
+        int presentCode = codes[presentRow];
+        for (int row = start; row < end; row++) {
+            codes[row] ^= (codes[row] ^ presentCode) & (-marks[row] >> 31);
         }
         return true;
     }

@@ -3,9 +3,10 @@ package io.bullpen.exchange;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 
 /**
- * Encodes words as signed differences from the first, in the fewest whole bytes that hold all of them.
+ * Encodes words as signed differences from a base, in the fewest whole bytes that hold all of them.
  *
  * <pre>
  * | base: varint | width: byte | differences: width bytes each, little-endian |
@@ -17,22 +18,17 @@ final class WordCodec {
 
     private WordCodec() {}
 
-    static void writeWords(ByteWriter target, long[] words, int count) {
-        long base = words[0];
-        long magnitudes = 0;
-        for (int i = 0; i < count; i++) {
-            long difference = words[i] - base;
-            magnitudes |= difference ^ (difference >> 63);
-        }
-        int width = (Long.SIZE - Long.numberOfLeadingZeros(magnitudes)) / Byte.SIZE + 1;
-        target.writeVarint(base);
+    /** Writes {@code [start, end)} of {@code codes}, which are all in {@code [0, codeCount]}. */
+    static void writeCodes(ByteWriter target, int[] codes, int start, int end, int codeCount) {
+        int width = computeWidth(codeCount);
+        target.writeVarint(0);
         target.writeByte(width);
-        byte[] bytes = target.reserve(count * width + Long.BYTES);
-        int start = target.getLength();
-        for (int i = 0; i < count; i++) {
-            ByteWriter.putLong(bytes, start + i * width, words[i] - base);
+        byte[] bytes = target.reserve((end - start) * width + Long.BYTES);
+        int offset = target.getLength();
+        for (int i = start; i < end; i++, offset += width) {
+            ByteWriter.putLong(bytes, offset, codes[i]);
         }
-        target.setLength(start + count * width);
+        target.setLength(offset);
     }
 
     /** Returns a view of the next {@code count} words of {@code source}. */
@@ -41,6 +37,48 @@ final class WordCodec {
         int width = source.readByte();
         ByteSlice differences = source.readBytes(count * width);
         return new EncodedWords(base, width, differences.array(), differences.offset(), count);
+    }
+
+    private static int computeWidth(long magnitudes) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(magnitudes)) / Byte.SIZE + 1;
+    }
+
+    /** Encoded words, of which any range can be written. */
+    static final class PackedWords {
+        private long base;
+        private int width;
+        private byte[] bytes = {};
+
+        /** Replaces the contents by the first {@code count} of {@code order}, which are indexes below {@code wordCount}. */
+        void packWords(long[] words, int wordCount, int[] order, int count) {
+            base = words[0];
+            width = computeWidth(uniteMagnitudes(words, wordCount, base));
+            bytes = ByteArrays.grow(bytes, count * width + Long.BYTES, 0);
+            packDifferences(words, order, count, base, width, bytes);
+        }
+
+        void writeRange(int start, int end, ByteWriter target) {
+            target.writeVarint(base);
+            target.writeByte(width);
+            target.writeBytes(bytes, start * width, (end - start) * width);
+        }
+
+        private static long uniteMagnitudes(long[] words, int count, long base) {
+            long magnitudes = 0;
+            for (int i = 0; i < count; i++) {
+                long difference = words[i] - base;
+                // The highest bit that differs from its neighbor gives the width. AVX2 has no arithmetic shift of
+                // words.
+                magnitudes |= difference ^ (difference << 1);
+            }
+            return magnitudes >>> 1;
+        }
+
+        private static void packDifferences(long[] words, int[] order, int count, long base, int width, byte[] target) {
+            for (int i = 0, offset = 0; i < count; i++, offset += width) {
+                ByteWriter.putLong(target, offset, words[order[i]] - base);
+            }
+        }
     }
 
     /** Words that are still in their message. */

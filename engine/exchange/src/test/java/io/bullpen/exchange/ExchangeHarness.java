@@ -29,16 +29,17 @@ final class ExchangeHarness {
         final List<ColumnReader> output = new ArrayList<>();
         final List<List<Object>> received = new ArrayList<>();
         final List<StageChannel.Frame> inbox = new ArrayList<>();
+        final RowChannel channel;
         final ExchangeOperator operator;
 
         Task(PhysicalOperator.Exchange plan, int index, int count) {
-            operator = new ExchangeOperator(
-                    plan,
+            channel = new RowChannel(
+                    plan.routing(),
                     column -> () -> input.get(columns.indexOf(column)),
-                    this::receiveBatch,
                     _ -> (receiver, writer) -> addFrame(index, receiver, writer),
                     index,
                     count);
+            operator = new ExchangeOperator(plan, channel, this::receiveBatch);
             columns.forEach(column -> output.add(operator.bindOutput(column)));
         }
 
@@ -75,7 +76,7 @@ final class ExchangeHarness {
 
     /** Delivers what has been sent, and returns the rows that each task emits. */
     List<List<List<Object>>> finishStep() {
-        tasks.forEach(task -> task.operator.flush());
+        tasks.forEach(task -> task.channel.flush());
         sentBytes = tasks.stream()
                 .flatMap(task -> task.inbox.stream())
                 .mapToLong(frame -> frame.bytes().length())
@@ -85,7 +86,7 @@ final class ExchangeHarness {
 
     /** Ends a step without delivering its frames. */
     void discardFrames() {
-        tasks.forEach(task -> task.operator.flush());
+        tasks.forEach(task -> task.channel.flush());
         tasks.forEach(task -> task.inbox.clear());
     }
 
@@ -108,7 +109,7 @@ final class ExchangeHarness {
     private List<List<Object>> deliverFrames(Task task) {
         task.received.clear();
         task.inbox.sort(Comparator.comparingInt(StageChannel.Frame::sender));
-        task.operator.receiveFrames(task.inbox);
+        task.channel.receiveFrames(task.inbox);
         task.inbox.clear();
         return List.copyOf(task.received);
     }

@@ -7,10 +7,13 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Prices a plan in CPU nanoseconds per source event on the busiest task. It adds the busiest share of every operator,
@@ -29,6 +32,8 @@ public final class CostModel {
 
     private static final double RECEIVE_NANOS = 16;
     private static final double SORT_NANOS = 18;
+    /** Grouping and copying the rows that another exchange of the same channel has received and sorted. */
+    private static final double REGROUP_NANOS = 12;
 
     /** Updating a group or a frame that is in the cache. */
     private static final double UPDATE_NANOS = 6;
@@ -58,15 +63,66 @@ public final class CostModel {
     private final int taskCount;
     private final Set<String> slicedNodeIds = new HashSet<>();
 
-    private CostModel(PhysicalPlan plan, StreamStatistics statistics) {
+    /** The joins and exchanges that reuse the lookups or the channel of an earlier node. */
+    private final Set<String> reusingNodeIds = new HashSet<>();
+
+    public CostModel(PhysicalPlan plan, StreamStatistics statistics) {
         estimator = new RowEstimator(plan, statistics);
         taskCount = statistics.taskCount();
+        plan.nodes().forEach(this::collectSlicedNode);
+        collectReusingNodes(plan);
     }
 
     public static double estimateNanosPerEvent(PhysicalPlan plan, StreamStatistics statistics) {
         CostModel model = new CostModel(plan, statistics);
-        plan.nodes().forEach(model::collectSlicedNode);
-        return plan.nodes().stream().mapToDouble(model::estimateNodeNanos).sum();
+        return plan.nodes().stream()
+                .mapToDouble(node -> model.estimateNodeNanos(node, RowEstimate::busiestShare))
+                .sum();
+    }
+
+    /** Returns the nanoseconds per event of {@code node} in all tasks together. */
+    public double estimateTotalNanos(PhysicalNode node) {
+        return estimateNodeNanos(node, _ -> 1);
+    }
+
+    /** Returns the part of {@link #estimateTotalNanos} that a task bears in proportion to the source rows that it gets. */
+    public double estimateSourceRowNanos(PhysicalNode node) {
+        RowEstimate input = getInput(node);
+        return input.groups() == null ? input.rowsPerEvent() * estimateRowNanos(node) : 0;
+    }
+
+    /** Returns the nanoseconds per event that {@code node} needs for one slice per step of a value of {@code routing}. */
+    public double estimateSliceNanos(PhysicalNode node, Routing routing) {
+        if (!(node.operator() instanceof PhysicalOperator.Over over)) {
+            return 0;
+        }
+        RowEstimate input = getInput(node);
+        List<Expression> finerKeys = over.keys().stream()
+                .filter(key -> !routing.keys().contains(key))
+                .toList();
+        // A typical slice has a quarter of a task's rows.
+        double keyCount =
+                finerKeys.isEmpty() ? 1 : estimator.countGroups(input, finerKeys, STEP_NANOS / (4L * taskCount));
+        return (BOUNDARY_NANOS + keyCount * countFrameRows(over, 0) * BOUNDARY_ROW_NANOS)
+                / estimator.countEvents(STEP_NANOS);
+    }
+
+    private void collectReusingNodes(PhysicalPlan plan) {
+        Map<String, String> originIdsByNodeId = new HashMap<>();
+        Set<Object> sharedWork = new HashSet<>();
+        for (PhysicalNode node : plan.nodes()) {
+            if (node.operator() instanceof PhysicalOperator.RowWise) {
+                String originId = originIdsByNodeId.getOrDefault(node.getOnlyInputId(), node.getOnlyInputId());
+                originIdsByNodeId.put(node.id(), originId);
+                if (node.operator() instanceof PhysicalOperator.LookupJoin join
+                        && !sharedWork.add(List.of(originId, join.columnNames()))) {
+                    reusingNodeIds.add(node.id());
+                }
+            } else if (node.operator() instanceof PhysicalOperator.Exchange exchange
+                    && !sharedWork.add(exchange.createChannelKey(node.getOnlyInputId()))) {
+                reusingNodeIds.add(node.id());
+            }
+        }
     }
 
     private void collectSlicedNode(PhysicalNode node) {
@@ -77,67 +133,86 @@ public final class CostModel {
         }
     }
 
-    private double estimateNodeNanos(PhysicalNode node) {
-        RowEstimate output = estimator.getOutput(node);
-        RowEstimate input = node.inputIds().isEmpty() ? output : estimator.getInput(node);
-        double inputRows = input.getBusiestRowsPerEvent();
-        double outputRows = output.getBusiestRowsPerEvent();
+    private RowEstimate getInput(PhysicalNode node) {
+        return node.inputIds().isEmpty() ? estimator.getOutput(node) : estimator.getInput(node);
+    }
+
+    /** Returns the cost of a row for the task that consumes it, or that receives it from an exchange. */
+    private double estimateRowNanos(PhysicalNode node) {
+        boolean reusing = reusingNodeIds.contains(node.id());
         return switch (node.operator()) {
-            case PhysicalOperator.Scan _ -> outputRows * DECODE_NANOS;
-            case PhysicalOperator.Filter _,
-                    PhysicalOperator.ErrorFilter _,
-                    PhysicalOperator.RankFilter _,
-                    PhysicalOperator.RowNumber _ -> inputRows * FILTER_NANOS;
-            case PhysicalOperator.LookupJoin _ -> inputRows * JOIN_NANOS;
-            case PhysicalOperator.Exchange exchange -> estimateExchangeNanos(exchange, input, output);
-            case PhysicalOperator.Over over ->
-                inputRows * (UPDATE_NANOS + over.calls().size() * FRAME_RESULT_NANOS)
-                        + (slicedNodeIds.contains(node.id())
-                                ? estimateBoundaryNanos(over, input)
-                                : estimateGroupLoadNanos(over.keys(), input));
-            case PhysicalOperator.PaneAggregate pane
-            when !pane.combining() ->
-                inputRows * UPDATE_NANOS
-                        + outputRows * PARTIAL_NANOS
-                        + estimateGroupLoadNanos(
-                                Objects.requireNonNull(output.groups()).keys(), input);
-            case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
-                (inputRows + outputRows) * PARTIAL_NANOS;
-            case PhysicalOperator.Output _ -> inputRows * ENCODE_NANOS;
+            case PhysicalOperator.Scan _ -> DECODE_NANOS;
+            case PhysicalOperator.LookupJoin _ when !reusing -> JOIN_NANOS;
+            case PhysicalOperator.RowWise _, PhysicalOperator.RowNumber _ -> FILTER_NANOS;
+            case PhysicalOperator.Exchange exchange ->
+                reusing ? REGROUP_NANOS : RECEIVE_NANOS + (exchange.order() == null ? 0 : SORT_NANOS);
+            case PhysicalOperator.Over over -> UPDATE_NANOS + over.calls().size() * FRAME_RESULT_NANOS;
+            case PhysicalOperator.PaneAggregate pane -> pane.combining() ? PARTIAL_NANOS : UPDATE_NANOS;
+            case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
+            case PhysicalOperator.Output _ -> ENCODE_NANOS;
         };
     }
 
-    private double estimateExchangeNanos(PhysicalOperator.Exchange exchange, RowEstimate input, RowEstimate output) {
+    /** Returns the nanoseconds per event of a task that has the given {@code share} of any rows. */
+    private double estimateNodeNanos(PhysicalNode node, ToDoubleFunction<RowEstimate> share) {
+        RowEstimate input = getInput(node);
+        RowEstimate output = estimator.getOutput(node);
+        double inputShare = share.applyAsDouble(input);
+        double inputRows = input.rowsPerEvent() * inputShare;
+        double outputRows = output.rowsPerEvent() * share.applyAsDouble(output);
+        double rowNanos = estimateRowNanos(node);
+        return switch (node.operator()) {
+            case PhysicalOperator.Exchange exchange ->
+                (input.groups() == null ? 1 : PARTIAL_WIDTH)
+                        * ((reusingNodeIds.contains(node.id()) ? 0 : inputRows * estimateSendNanos(exchange))
+                                + outputRows * rowNanos);
+            case PhysicalOperator.Over over
+            when slicedNodeIds.contains(node.id()) ->
+                inputRows * (rowNanos + TAIL_NANOS) + inputShare * estimateBoundaryNanos(over, input);
+            case PhysicalOperator.Over over ->
+                inputRows * rowNanos + inputShare * estimateGroupLoadNanos(over.keys(), input);
+            case PhysicalOperator.PaneAggregate pane
+            when !pane.combining() ->
+                inputRows * rowNanos
+                        + outputRows * PARTIAL_NANOS
+                        + inputShare
+                                * estimateGroupLoadNanos(
+                                        Objects.requireNonNull(output.groups()).keys(), input);
+            case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
+                (inputRows + outputRows) * rowNanos;
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> inputRows * rowNanos;
+        };
+    }
+
+    private double estimateSendNanos(PhysicalOperator.Exchange exchange) {
         Routing routing = exchange.routing();
         int destinationCount = exchange.slicing() != null
                 ? taskCount
                 : Math.min(taskCount, routing == null ? 1 : routing.getMaxParallelism());
-        double sendNanos = SEND_NANOS + FAN_OUT_NANOS * Math.log(destinationCount) / Math.log(2);
-        double receiveNanos = RECEIVE_NANOS + (exchange.order() == null ? 0 : SORT_NANOS);
-        double width = input.groups() == null ? 1 : PARTIAL_WIDTH;
-        return width * (input.getBusiestRowsPerEvent() * sendNanos + output.getBusiestRowsPerEvent() * receiveNanos);
+        return SEND_NANOS + FAN_OUT_NANOS * Math.log(destinationCount) / Math.log(2);
     }
 
     private double estimateGroupLoadNanos(List<Expression> keys, RowEstimate input) {
-        return spreadOverStep(estimator.countGroups(input, keys, STEP_NANOS) * GROUP_LOAD_NANOS, input);
+        return estimator.countGroups(input, keys, STEP_NANOS) * GROUP_LOAD_NANOS / estimator.countEvents(STEP_NANOS);
     }
 
     private double estimateBoundaryNanos(PhysicalOperator.Over over, RowEstimate input) {
         double keyCount = estimator.countGroups(input, over.keys(), STEP_NANOS);
         double stepRowCount = input.rowsPerEvent() * estimator.countEvents(STEP_NANOS);
-        double keyRowsPerNano = stepRowCount / Math.max(1, keyCount) / STEP_NANOS;
-        double frameRowCount = over.calls().stream()
+        double frameRowCount = countFrameRows(over, stepRowCount / Math.max(1, keyCount) / STEP_NANOS);
+        double sliceCount = Math.min(keyCount * taskCount, stepRowCount);
+        return sliceCount * (BOUNDARY_NANOS + frameRowCount * BOUNDARY_ROW_NANOS) / estimator.countEvents(STEP_NANOS);
+    }
+
+    private static double countFrameRows(PhysicalOperator.Over over, double keyRowsPerNano) {
+        return over.calls().stream()
                 .map(started -> started.call().frame())
                 .filter(frame -> frame.preceding() != Frame.UNBOUNDED)
                 .mapToDouble(
                         frame -> (double) frame.preceding() * (frame.unit() == Frame.Unit.ROWS ? 1 : keyRowsPerNano))
                 .reduce(0, Math::max);
-        double sliceCount = Math.min(keyCount * taskCount, stepRowCount);
-        return input.getBusiestRowsPerEvent() * TAIL_NANOS
-                + spreadOverStep(sliceCount * (BOUNDARY_NANOS + frameRowCount * BOUNDARY_ROW_NANOS), input);
-    }
-
-    private double spreadOverStep(double stepNanos, RowEstimate rows) {
-        return stepNanos * rows.busiestShare() / estimator.countEvents(STEP_NANOS);
     }
 }

@@ -28,8 +28,4 @@ public record RowEstimate(
     RowEstimate moveRows(double newBusiestShare) {
         return new RowEstimate(rowsPerEvent, newBusiestShare, false, sample, groups);
     }
-
-    double getBusiestRowsPerEvent() {
-        return rowsPerEvent * busiestShare;
-    }
 }

@@ -14,7 +14,6 @@ import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
-import io.bullpen.planner.KeySplitChooser;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,11 @@ public final class RowEstimator {
     private static final int ASSUMED_KEY_COUNT = 1000;
     private static final double ASSUMED_EQUALITY_SELECTIVITY = 0.1;
     private static final double ASSUMED_RANGE_SELECTIVITY = 1.0 / 3;
+
+    /** The multiple of a task's fair share above which frequent keys are assumed to be split. */
+    private static final double MAX_UNSPLIT_LOAD = 1.4;
+    /** The part of a greater excess that remains, as the cost of splitting. */
+    private static final double REMAINING_EXCESS = 0.1;
 
     private final StreamStatistics statistics;
     private final List<Expression> sourceColumns;
@@ -127,7 +131,7 @@ public final class RowEstimator {
             return input.atReaders() && input.groups() == null
                     ? new RowEstimate(
                             input.rowsPerEvent(),
-                            Math.min(input.busiestShare(), KeySplitChooser.MIN_LOAD_TO_SPLIT / readerCount),
+                            reduceBySplitting(input.busiestShare(), readerCount),
                             true,
                             input.sample(),
                             null)
@@ -151,8 +155,11 @@ public final class RowEstimator {
         }
         // A greater imbalance lasts only until a plan version splits the frequent keys.
         boolean splittable = !routing.keys().isEmpty() && sourceColumns.containsAll(routing.keys());
-        return input.moveRows(
-                splittable ? Math.min(share, KeySplitChooser.MIN_LOAD_TO_SPLIT / statistics.taskCount()) : share);
+        return input.moveRows(splittable ? reduceBySplitting(share, statistics.taskCount()) : share);
+    }
+
+    private static double reduceBySplitting(double busiestShare, int taskCount) {
+        return busiestShare - (1 - REMAINING_EXCESS) * Math.max(0, busiestShare - MAX_UNSPLIT_LOAD / taskCount);
     }
 
     private RowEstimate applyMerge(Window window, RowEstimate partials) {

@@ -1,12 +1,29 @@
 package io.bullpen.plan.physical;
 
 import io.bullpen.data.Stored;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The frequent values of a source column, whose rows are routed by time slice instead of by key. */
+/**
+ * The frequent values of a source column, whose rows are routed by time slice instead of by key.
+ *
+ * @param otherColumns the split applies to the exchanges that route by exactly these and {@code column}
+ * @param taskWeights the relative number of sliced rows for each task, or nothing if they are equal
+ */
 public record KeySplit(
-        @Stored("column") String column, @Stored("keys") List<SplitKey> keys) {
+        @Stored("column") String column,
+        @Stored("keys") List<SplitKey> keys,
+        @Stored(value = "otherColumns", defaultJson = "[]") List<String> otherColumns,
+        @Stored(value = "taskWeights", defaultJson = "[]") List<Double> taskWeights) {
+    public KeySplit(String column, List<SplitKey> keys) {
+        this(column, keys, List.of(), List.of());
+    }
+
     /**
      * One frequent value.
      *
@@ -17,8 +34,23 @@ public record KeySplit(
             @Stored("text") @Nullable String text,
             @Stored("share") double share) {}
 
-    /** Returns the fraction of the source rows that are split. */
-    public double sumShares() {
-        return keys.stream().mapToDouble(SplitKey::share).sum();
+    public KeySplit withTaskWeights(List<Double> newTaskWeights) {
+        return new KeySplit(column, keys, otherColumns, newTaskWeights);
+    }
+
+    /** Returns the slicing of an exchange by {@code routing}, if this split applies to it. */
+    public Optional<Slicing> findSlicing(Routing routing) {
+        Map<String, ColumnReference> keysByName = new HashMap<>();
+        for (Expression key : routing.keys()) {
+            if (key instanceof ColumnReference reference) {
+                keysByName.put(reference.name(), reference);
+            }
+        }
+        ColumnReference sliced = keysByName.remove(column);
+        return sliced != null
+                        && routing.keys().size() == otherColumns.size() + 1
+                        && keysByName.keySet().containsAll(otherColumns)
+                ? Optional.of(new Slicing(sliced, keys, taskWeights))
+                : Optional.empty();
     }
 }

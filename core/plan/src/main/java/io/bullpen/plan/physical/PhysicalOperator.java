@@ -10,6 +10,7 @@ import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,16 @@ public sealed interface PhysicalOperator {
             @Nullable Slicing slicing) implements PhysicalOperator {
         public Exchange(@Nullable Routing routing, @Nullable MergeOrder order) {
             this(routing, order, null);
+        }
+
+        /**
+         * Returns equal values for the exchanges of {@code input} that send each row once for all. Each then only groups the rows
+         * by its own keys. Those with tie breakers assign sequences, so they share nothing.
+         */
+        public Object createChannelKey(Object input) {
+            return order == null || order.tieBreakers().isEmpty()
+                    ? Arrays.asList(input, routing, Slicing.ALL_ROWS.equals(slicing))
+                    : List.of(input, this);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.plan.physical;
 
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.util.List;
@@ -13,10 +14,19 @@ public sealed interface Routing {
     /** Returns the most tasks that can receive rows. */
     int getMaxParallelism();
 
-    /** Routes by the hash of {@code keys} to {@code keyGroupCount} evenly spaced key groups, a power of two. */
-    record ByHash(List<Expression> keys, int keyGroupCount) implements Routing {
+    /**
+     * Routes by the hash of {@code keys} to {@code keyGroupCount} evenly spaced key groups, a power of two.
+     *
+     * @param keyGroupOffset is added to each key group, modulo their number
+     */
+    record ByHash(List<Expression> keys, int keyGroupCount, int keyGroupOffset) implements Routing {
         public ByHash(List<Expression> keys) {
-            this(keys, KeyGroups.COUNT);
+            this(keys, KeyGroups.COUNT, 0);
+        }
+
+        public int toKeyGroup(long hash) {
+            int spacingMask = -KeyGroups.COUNT >> Integer.numberOfTrailingZeros(keyGroupCount);
+            return ((KeyGroups.fromHash(hash) & spacingMask) + keyGroupOffset) & (KeyGroups.COUNT - 1);
         }
 
         @Override
@@ -27,6 +37,10 @@ public sealed interface Routing {
 
     /** Routes to the reader of the source partition that holds {@code key}. */
     record BySourcePartition(Expression key, SourcePartitioning partitioning) implements Routing {
+        public int toKeyGroup(Vector keyValues, int row) {
+            return KeyGroups.getFirst(partitioning.computePartition(keyValues, row), partitioning.partitionCount());
+        }
+
         @Override
         public List<Expression> keys() {
             return List.of(key);

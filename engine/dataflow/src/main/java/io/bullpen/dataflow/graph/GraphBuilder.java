@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
+import io.bullpen.exchange.RowChannel;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
@@ -47,6 +48,7 @@ final class GraphBuilder {
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
     private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<>();
+    private final Map<Object, RowChannel> channelsByKey = new HashMap<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
     private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
@@ -255,8 +257,7 @@ final class GraphBuilder {
                         stages.getStage(input.getStageIndex()),
                         memory);
             case PhysicalOperator.Exchange exchange ->
-                new ExchangeOperator(
-                        exchange, scope, downstream, stages.getLink(input.getStageIndex()), taskIndex, taskCount);
+                new ExchangeOperator(exchange, shareChannel(exchange, input), downstream);
             case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " cannot be an inner node of a plan");
@@ -305,6 +306,17 @@ final class GraphBuilder {
         statefulNodes.put(node.id(), stateful);
         stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
         return stateful;
+    }
+
+    private RowChannel shareChannel(PhysicalOperator.Exchange exchange, NodeOutput input) {
+        return channelsByKey.computeIfAbsent(
+                exchange.createChannelKey(input),
+                _ -> new RowChannel(
+                        exchange.routing(),
+                        input.getScope(),
+                        stages.getLink(input.getStageIndex()),
+                        taskIndex,
+                        taskCount));
     }
 
     private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {

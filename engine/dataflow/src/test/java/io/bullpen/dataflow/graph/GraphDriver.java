@@ -72,7 +72,7 @@ final class GraphDriver {
             if (checkpoint && random.nextInt(4) == 0) {
                 startTasks(endNanos);
             } else if (planChange) {
-                PhysicalPlan plan = scenario.buildPlan(endNanos);
+                PhysicalPlan plan = scenario.buildPlan(endNanos, tasks.size());
                 tasks.forEach(
                         task -> task.graph = task.graph.switchPlan(plan, scenario.computeReferenceRows(endNanos)));
             }
@@ -98,10 +98,10 @@ final class GraphDriver {
 
     /** Replaces the tasks by a random number of new ones, which restore the last checkpoint. */
     private void startTasks(long timeNanos) {
-        PhysicalPlan plan = scenario.buildPlan(timeNanos);
         List<DrivenTask> started = Stream.generate(DrivenTask::new)
                 .limit(random.nextInt(1, random.nextBoolean() ? 4 : 9))
                 .toList();
+        PhysicalPlan plan = scenario.buildPlan(timeNanos, started.size());
         for (int index = 0; index < started.size(); index++) {
             TaskGraph graph = OperatorGraph.create(
                     plan, scenario.computeReferenceRows(timeNanos), index, started.size(), started.get(index).pages);

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.data.Column;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.Vector;
@@ -22,6 +23,7 @@ import io.bullpen.reference.execution.EventRow;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -100,7 +102,7 @@ final class Scenario {
     }
 
     /** Returns a plan with new random key splits. */
-    PhysicalPlan buildPlan(long timeNanos) {
+    PhysicalPlan buildPlan(long timeNanos, int taskCount) {
         return Planner.buildPlan(
                 workload.stream(),
                 lifetimes.stream()
@@ -108,10 +110,10 @@ final class Scenario {
                                 lifetime.query().startNanos() <= timeNanos && timeNanos < lifetime.endNanos())
                         .map(Lifetime::query)
                         .toList(),
-                PlanChoices.NONE.withKeySplits(random.nextInt(4) == 0 ? List.of() : drawKeySplits()));
+                PlanChoices.NONE.withKeySplits(random.nextInt(4) == 0 ? List.of() : drawKeySplits(taskCount)));
     }
 
-    private List<KeySplit> drawKeySplits() {
+    private List<KeySplit> drawKeySplits(int taskCount) {
         List<KeySplit> splits = new ArrayList<>();
         for (int columnIndex = 0; columnIndex < workload.stream().columns().size(); columnIndex++) {
             List<KeySplit.SplitKey> keys = new ArrayList<>();
@@ -119,9 +121,21 @@ final class Scenario {
                 Object value = workload.rows().get(random.nextInt(rows.size())).get(columnIndex);
                 keys.add(new KeySplit.SplitKey(Objects.toString(value, null), random.nextDouble(0.001, 0.2)));
             }
-            splits.add(new KeySplit(workload.stream().columns().get(columnIndex).name(), keys));
+            String name = workload.stream().columns().get(columnIndex).name();
+            splits.add(new KeySplit(name, keys, List.of(), drawTaskWeights(taskCount)));
+            for (Column other : workload.stream().columns()) {
+                splits.add(new KeySplit(name, keys, List.of(other.name()), List.of()));
+            }
         }
+        Collections.shuffle(splits, random);
         return splits;
+    }
+
+    private List<Double> drawTaskWeights(int taskCount) {
+        List<Double> weights = new ArrayList<>(
+                random.ints(taskCount, 0, 3).asDoubleStream().boxed().toList());
+        weights.set(random.nextInt(taskCount), 1.33);
+        return weights;
     }
 
     /** Returns true if a query has a RANGE frame, for which no step may end among rows with equal times. */
@@ -212,7 +226,10 @@ final class Scenario {
         if (strategy != Strategy.KEY || random.nextBoolean()) {
             return Placement.DEFAULT;
         }
-        return new Placement(random.nextBoolean() ? List.of(0) : List.of(), random.nextBoolean() ? 2 : KeyGroups.COUNT);
+        return new Placement(
+                random.nextBoolean() ? List.of(0) : List.of(),
+                random.nextBoolean() ? 2 : KeyGroups.COUNT,
+                random.nextInt(4));
     }
 
     private Strategy drawStrategy(LogicalPlan plan) {

@@ -197,7 +197,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private void startMonitors(Scope newTerm, CatalogWriter writer, SampleCollector samples) {
         LatencyMonitor latency = new LatencyMonitor(this, newTerm);
         latency.start();
-        new PlanAdapter(this, samples, latency, newTerm).start();
+        new PlanAdapter(this, samples, latency, newTerm, planningThread).start();
         new StrategyAdapter(this, newTerm, planningThread).start();
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();

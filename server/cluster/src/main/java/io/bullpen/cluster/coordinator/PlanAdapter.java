@@ -4,20 +4,15 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.PlanEntry;
-import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
-import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.KeySplitChooser;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,13 +25,19 @@ public final class PlanAdapter {
     private final SampleCollector samples;
     private final LatencyMonitor latency;
     private final Scope term;
-    private final Map<Integer, List<String>> routingColumnsByQueryId = new HashMap<>();
+    private final PlanCostCache costCache;
 
-    PlanAdapter(ClusterControl control, SampleCollector samples, LatencyMonitor latency, Scope term) {
+    PlanAdapter(
+            ClusterControl control,
+            SampleCollector samples,
+            LatencyMonitor latency,
+            Scope term,
+            Executor planningThread) {
         this.control = control;
         this.samples = samples;
         this.latency = latency;
         this.term = term;
+        costCache = new PlanCostCache(control, term, planningThread);
     }
 
     void start() {
@@ -45,7 +46,6 @@ public final class PlanAdapter {
 
     private CompletableFuture<?> adaptNextDataflow() {
         Catalog catalog = control.getCatalog();
-        routingColumnsByQueryId.keySet().retainAll(catalog.queries().keySet());
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             List<KeySplit> current =
                     catalog.getPlan(dataflow.id()).getLatest().choices().keySplits();
@@ -67,26 +67,19 @@ public final class PlanAdapter {
         if (generation == null || !control.getStatus().isRunning(dataflow)) {
             return current;
         }
-        KeySplitChooser chooser =
-                new KeySplitChooser(generation.tasks().size(), samples.countRecentRows(dataflow.id()));
-        if (!chooser.hasEnoughSamples()) {
-            return current;
-        }
-        return chooser.chooseSplits(
-                catalog.getStream(dataflow.table()).table(),
-                listRoutings(catalog, dataflow.id()),
-                index -> samples.listFrequentValues(dataflow.id(), index, chooser.getMinShare()),
-                current);
-    }
-
-    private Set<List<String>> listRoutings(Catalog catalog, int dataflowId) {
-        PlanChoices choices = catalog.getPlan(dataflowId).getLatest().choices();
-        return catalog.listQueries(dataflowId).stream()
-                .filter(QueryEntry::isCurrent)
-                .filter(entry -> choices.applyTo(entry.query()).strategy() == Strategy.KEY)
-                .map(entry -> routingColumnsByQueryId.computeIfAbsent(
-                        entry.query().id(), _ -> KeySplitChooser.listRoutingColumns(choices.applyTo(entry.query()))))
-                .collect(Collectors.toCollection(HashSet::new));
+        int taskCount = generation.tasks().size();
+        StreamEntry stream = catalog.getStream(dataflow.table());
+        return samples.findRecentRows(dataflow.id(), stream.table())
+                .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, taskCount))
+                .flatMap(rows -> costCache
+                        .findCosts(catalog, dataflow)
+                        .map(costs -> KeySplitChooser.chooseSplits(
+                                costs,
+                                rows,
+                                taskCount,
+                                partition -> stream.getReaderTask(partition, taskCount),
+                                current)))
+                .orElse(current);
     }
 
     private CompletableFuture<Catalog> recordSplits(int dataflowId, List<KeySplit> splits) {

@@ -4,11 +4,11 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Scope;
-import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.cost.RecentRows;
 import io.bullpen.statistics.SampleReport;
 import io.bullpen.statistics.SampleWindow;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -53,16 +53,10 @@ final class SampleCollector {
         }
     }
 
-    /** Returns the values of a source column with at least {@code minShare} of the recent rows, most frequent first. */
-    List<KeySplit.SplitKey> listFrequentValues(int dataflowId, int columnIndex, double minShare) {
+    /** Returns the sampled rows of a dataflow, unless it has none with the columns of {@code table}. */
+    Optional<RecentRows> findRecentRows(int dataflowId, StreamTable table) {
         SampleWindow window = windowsByDataflow.get(dataflowId);
-        return window == null ? List.of() : window.listFrequentValues(columnIndex, minShare);
-    }
-
-    /** Returns the number of sampled rows from which {@link #listFrequentValues} is estimated. */
-    int countRecentRows(int dataflowId) {
-        SampleWindow window = windowsByDataflow.get(dataflowId);
-        return window == null ? 0 : window.countRecentRows();
+        return window != null && window.getTable().equals(table) ? Optional.of(window) : Optional.empty();
     }
 
     private void closeIntervals() {

@@ -9,6 +9,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.KeySplitChooser;
+import io.bullpen.planner.PlanCosts;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.StrategyReviser;
 import io.bullpen.planner.cost.StreamStatistics;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -71,15 +71,9 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
             revised = StrategyReviser.reviseStrategies(
                     new PlanningContext(window.getTable(), queries, choices, statistics), revisableIds);
         }
-        KeySplitChooser chooser = new KeySplitChooser(taskCount, window.countRecentRows());
-        return choices.withKeySplits(chooser.chooseSplits(
-                window.getTable(),
-                queries.stream()
-                        .map(choices::applyTo)
-                        .map(KeySplitChooser::listRoutingColumns)
-                        .collect(Collectors.toSet()),
-                index -> window.listFrequentValues(index, chooser.getMinShare()),
-                List.of()));
+        PlanCosts costs = PlanCosts.estimateCosts(new PlanningContext(window.getTable(), queries, choices, statistics));
+        return choices.withKeySplits(KeySplitChooser.chooseSplits(
+                costs, window, taskCount, partition -> GraphTasks.getReaderTask(partition, taskCount), List.of()));
     }
 
     private static void decodeMillisecond(MemoryFeed feed, DecodedRows rows) {

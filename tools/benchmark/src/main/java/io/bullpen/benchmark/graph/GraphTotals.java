@@ -18,7 +18,7 @@ final class GraphTotals {
     private final SortedMap<String, LongSummaryStatistics> cpuNanosByPart = new TreeMap<>();
     private final LongSummaryStatistics checkpointBytes = new LongSummaryStatistics();
     private final Map<Integer, Long> rowCountsByTask = new HashMap<>();
-    private final Map<Integer, Long> cpuNanosByTask = new HashMap<>();
+    private final Map<Integer, Long> cpuNanosByTask = new TreeMap<>();
     private long exchangeBytes;
     private long resultCount;
     private long checksum;
@@ -67,6 +67,10 @@ final class GraphTotals {
                 computeImbalance(rowCountsByTask),
                 computeImbalance(cpuNanosByTask),
                 Collections.max(cpuNanosByTask.values()) / eventCount);
+        out.println("ns per event by task: "
+                + cpuNanosByTask.values().stream()
+                        .map(nanos -> Math.round(nanos / eventCount))
+                        .toList());
         out.printf(
                 Locale.ROOT,
                 "%.1f MB per checkpoint, %.1f exchanged bytes per event%n",

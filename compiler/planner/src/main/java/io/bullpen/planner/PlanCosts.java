@@ -1,0 +1,132 @@
+package io.bullpen.planner;
+
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.Slicing;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.cost.CostModel;
+import io.bullpen.planner.cost.StreamStatistics;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nanoseconds per event of a plan in all tasks together, divided by what determines the task that bears them.
+ *
+ * @param readerNanos the part that follows the source partitions
+ * @param evenNanos the part that depends on the number of keys or aggregates, and not on their rows
+ */
+public record PlanCosts(StreamTable table, double readerNanos, double evenNanos, List<RoutingCosts> routings) {
+    /**
+     * The operators that receive source rows by {@code routing}, which reads only source columns.
+     *
+     * @param unsplitNanos their cost for a row of a key that is not split
+     * @param slicedNanos the cost of a split key's row for the task of its slice; 0 if no key can be split
+     * @param ownerNanos the cost of that row for the owner of its key
+     * @param boundaryNanos the cost per event of one more slice in each step
+     */
+    record RoutingCosts(
+            Routing routing, double unsplitNanos, double slicedNanos, double ownerNanos, double boundaryNanos) {}
+
+    /** Prices the running queries of {@code context}. Balance matters when tasks are busy, so it assumes the peak rate. */
+    public static PlanCosts estimateCosts(PlanningContext context) {
+        StreamTable table = context.table();
+        StreamStatistics statistics = context.statistics().toPeakRate();
+        PhysicalPlan plan =
+                context.withChoices(context.choices().withKeySplits(List.of())).buildPlan();
+        Attribution unsplit = new Attribution(table, plan, statistics);
+        List<KeySplit> allSplits = unsplit.ownerNanos.keySet().stream()
+                .map(PlanCosts::listColumnNames)
+                .filter(names -> !names.isEmpty())
+                .map(names -> new KeySplit(names.getFirst(), List.of(), names.subList(1, names.size()), List.of()))
+                .toList();
+        Attribution split = new Attribution(
+                table,
+                context.withChoices(context.choices().withKeySplits(allSplits)).buildPlan(),
+                statistics);
+        List<RoutingCosts> routings = new ArrayList<>();
+        unsplit.ownerNanos.forEach((routing, nanos) -> routings.add(new RoutingCosts(
+                routing,
+                nanos,
+                split.slicedNanos.getOrDefault(routing, 0.0),
+                split.ownerNanos.getOrDefault(routing, 0.0),
+                split.boundaryNanos.getOrDefault(routing, 0.0))));
+        double routedNanos =
+                routings.stream().mapToDouble(RoutingCosts::unsplitNanos).sum();
+        return new PlanCosts(
+                table, unsplit.readerNanos, unsplit.totalNanos - unsplit.readerNanos - routedNanos, routings);
+    }
+
+    static List<String> listColumnNames(Routing routing) {
+        return routing.keys().stream()
+                .map(key -> ((ColumnReference) key).name())
+                .toList();
+    }
+
+    /** Sums the costs of one plan by where its source rows are. */
+    private static final class Attribution {
+        private final StreamTable table;
+        private final CostModel model;
+        private final Map<String, List<PhysicalNode>> consumersByNodeId;
+        private final Map<Routing, Double> ownerNanos = new LinkedHashMap<>();
+        private final Map<Routing, Double> slicedNanos = new HashMap<>();
+        private final Map<Routing, Double> boundaryNanos = new HashMap<>();
+        private final double totalNanos;
+        private double readerNanos;
+
+        Attribution(StreamTable table, PhysicalPlan plan, StreamStatistics statistics) {
+            this.table = table;
+            model = new CostModel(plan, statistics);
+            consumersByNodeId = plan.groupConsumers();
+            totalNanos =
+                    plan.nodes().stream().mapToDouble(model::estimateTotalNanos).sum();
+            addReaderNode(plan.nodes().getFirst());
+        }
+
+        private void addReaderNode(PhysicalNode node) {
+            double rowNanos = model.estimateSourceRowNanos(node);
+            if (!(node.operator() instanceof PhysicalOperator.Exchange)) {
+                readerNanos += rowNanos;
+                getConsumers(node).forEach(this::addReaderNode);
+            } else if (rowNanos > 0) {
+                readerNanos += model.estimateTotalNanos(node) - rowNanos;
+                addRoutedNode(node, StreamProperties.ofSource(table).routing(), /* inputSliced= */ false);
+            }
+        }
+
+        private void addRoutedNode(PhysicalNode node, @Nullable Routing inputRouting, boolean inputSliced) {
+            Routing routing = inputRouting;
+            boolean sliced = inputSliced;
+            if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
+                sliced = exchange.slicing() != null;
+                routing = exchange.routing() != null || Slicing.ALL_ROWS.equals(exchange.slicing())
+                        ? exchange.routing()
+                        : inputRouting;
+            }
+            if (routing != null && routing.keys().stream().allMatch(this::isSourceColumn)) {
+                (sliced ? slicedNanos : ownerNanos).merge(routing, model.estimateSourceRowNanos(node), Double::sum);
+                boundaryNanos.merge(routing, sliced ? model.estimateSliceNanos(node, routing) : 0, Double::sum);
+            }
+            for (PhysicalNode consumer : getConsumers(node)) {
+                addRoutedNode(consumer, routing, sliced);
+            }
+        }
+
+        private boolean isSourceColumn(Expression key) {
+            return key instanceof ColumnReference reference
+                    && table.columns().stream().anyMatch(column -> column.name().equals(reference.name()));
+        }
+
+        private List<PhysicalNode> getConsumers(PhysicalNode node) {
+            return consumersByNodeId.getOrDefault(node.id(), List.of());
+        }
+    }
+}
