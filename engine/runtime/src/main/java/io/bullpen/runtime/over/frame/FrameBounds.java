@@ -3,6 +3,7 @@ package io.bullpen.runtime.over.frame;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.RowHistory;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +69,9 @@ public final class FrameBounds {
         KeyRuns runs = argument.getKeys().getRuns();
         Frames frames = resetFrames();
         int[] previousSizes = frames.getPreviousSizes();
-        for (int run = 0; !unbounded && run < runs.getCount(); run++) {
-            previousSizes[run] = getPreviousSize(runs, run);
-        }
+        if (!unbounded) {
+computePreviousSizes(runs, previousSizes);
+}
         return frames;
     }
 
@@ -90,5 +91,17 @@ public final class FrameBounds {
         Frames frames = frameBuffer.get();
         frames.reset(argument, rowLimit, range != null ? range.getSizes() : null);
         return frames;
+    }
+
+    /** Is {@link #getPreviousSize} for all runs. */
+    private void computePreviousSizes(KeyRuns runs, int[] sizes) {
+        RowHistory history = argument.getHistory();
+        int[] rangeSizes = range != null ? range.getPreviousSizes() : null;
+        for (int run = 0; run < runs.getCount(); run++) {
+            sizes[run] = Math.min(history.getSize(runs.getKeyId(run)), rangeSizes != null ? rangeSizes[run] : rowLimit);
+        }
+        for (int run = 0; start.hidesRows() && run < runs.getCount(); run++) {
+            sizes[run] = Math.min(sizes[run], start.countVisibleRows(runs.getKeyId(run)));
+        }
     }
 }

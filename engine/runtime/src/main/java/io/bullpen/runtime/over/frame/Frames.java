@@ -9,6 +9,7 @@ import io.bullpen.runtime.over.history.RunCursor;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,12 +64,13 @@ public final class Frames {
         return getHistory().createCursor(runs, values);
     }
 
-    /** Loads the oldest value of each previous frame into the cache. */
-    public void prefetchOldestValues() {
+    /** Loads the oldest values of each previous frame into the cache, at most as many as {@code countOfRun} returns. */
+    public void prefetchOldestValues(IntUnaryOperator countOfRun) {
         RowHistory history = getHistory();
         RingSegments requests = history.beginRequests(runs.getCount());
         for (int run = 0; run < runs.getCount(); run++) {
-            history.requestValues(runs.getKeyId(run), previousSizes[run], Math.min(previousSizes[run], 1), 0, requests);
+            int count = Math.min(previousSizes[run], countOfRun.applyAsInt(run));
+            history.requestValues(runs.getKeyId(run), previousSizes[run], count, 0, requests);
         }
         history.prefetchValues(requests);
     }
@@ -83,16 +85,23 @@ public final class Frames {
         return loadedValues;
     }
 
-    /** Returns the value that each row displaces from its ROWS frame, which is NULL until the frame is full. */
-    public ValueArray loadDisplacedValues() {
-        return loadPrecedingValues(rowLimit);
+    /** Returns the size of a full ROWS frame. */
+    public int getRowLimit() {
+        return rowLimit;
+    }
+
+    /** Lists the values of the history that rows displace from their ROWS frames. The indexes of the result are those rows. */
+    public RingSegments listDisplacedValues(ValueArray target) {
+        RingSegments requests = requestPrecedingValues(rowLimit);
+        getHistory().listValues(requests, target);
+        return requests;
     }
 
     /** Returns the value that is {@code distance} before each row, or NULL. The distance is at most that of a ROWS frame. */
     public ValueArray loadPrecedingValues(int distance) {
         loadedValues.reset(runs.getRowCount(), values.isWide());
         loadedValues.fillWords(runs.getRowCount(), ValueArray.NULL_WORD);
-        getHistory().loadPrecedingValues(runs, previousSizes, distance, loadedValues);
+        getHistory().loadValues(requestPrecedingValues(distance), loadedValues);
         for (int run = 0; run < runs.getCount(); run++) {
             if (runs.getLength(run) > distance) {
                 loadedValues.copyValues(
@@ -129,7 +138,7 @@ public final class Frames {
     /** Returns the first value of each row's bounded frame. */
     public ValueArray loadFirstValues() {
         computeSizes();
-        prefetchOldestValues();
+        prefetchOldestValues(runs::getLength);
         loadedValues.reset(runs.getRowCount(), values.isWide());
         RunCursor cursor = createCursor();
         for (int run = 0; run < runs.getCount(); run++) {
@@ -191,5 +200,18 @@ public final class Frames {
             count += leavingEnds[row];
             leavingEnds[row] = count;
         }
+    }
+
+    /** Requests the values of the history that are {@code distance} before a row, for the index of that row. */
+    private RingSegments requestPrecedingValues(int distance) {
+        RowHistory history = getHistory();
+        RingSegments requests = history.beginRequests(runs.getCount());
+        for (int run = 0; run < runs.getCount(); run++) {
+            int retainedCount = Math.min(previousSizes[run], distance);
+            int missingCount = distance - retainedCount;
+            int count = Math.max(Math.min(runs.getLength(run), distance) - missingCount, 0);
+            history.requestValues(runs.getKeyId(run), retainedCount, count, runs.getStart(run) + missingCount, requests);
+        }
+        return requests;
     }
 }

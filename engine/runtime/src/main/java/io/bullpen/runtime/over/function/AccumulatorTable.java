@@ -105,7 +105,7 @@ public final class AccumulatorTable extends FrameFunction {
     private void slideFrames(Frames frames, @Nullable Vector results) {
         KeyRuns runs = frames.getRuns();
         int[] sizes = frames.computeSizes();
-        frames.prefetchOldestValues();
+        frames.prefetchOldestValues(runs::getLength);
         RunCursor cursor = frames.createCursor();
         for (int run = 0; run < runs.getCount(); run++) {
             int firstRow = runs.getStart(run);

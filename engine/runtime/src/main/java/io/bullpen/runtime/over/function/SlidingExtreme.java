@@ -75,7 +75,7 @@ final class SlidingExtreme extends FrameFunction {
         int[] sizes = frames.computeSizes();
         ValueArray extremes = extremeBuffer.get();
         extremes.reset(runs.getRowCount(), false);
-        frames.prefetchOldestValues();
+        frames.prefetchOldestValues(run -> tracksKey(runs.getKeyId(run)) ? 0 : MIN_TRACKED_SIZE);
         stateBytes -= measureStates(runs);
         RunCursor cursor = frames.createCursor();
         for (int run = 0; run < runs.getCount(); run++) {

@@ -11,6 +11,7 @@ import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.RingSegments;
 import io.bullpen.runtime.over.key.KeyRecords;
 import io.bullpen.runtime.over.sum.Digits;
 import io.bullpen.runtime.over.sum.SumFormat;
@@ -43,7 +44,8 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     private @Nullable Estimates estimates;
 
     private static final class Scratch {
-        final Digits digits = new Digits();
+        final ValueArray values = new ValueArray();
+final Digits digits = new Digits();
         int[] leavingEnds = {};
     }
 
@@ -91,7 +93,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         if (frames.isRange()) {
             subtractLeavingValues(frames, scratch, sums);
         } else {
-            subtractDisplacedValues(frames, scratch.digits, sums);
+            subtractDisplacedValues(frames, scratch, sums);
         }
         scratchBorrower.returnBuffers();
         for (int digit = 0; digit < digitFields.length; digit++) {
@@ -134,11 +136,17 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
 
     private void trackKeys(Frames frames, Digits scratch) {
         KeyRuns runs = frames.getRuns();
-        for (int run = 0; run < runs.getCount(); run++) {
-            if (!tracksKey(runs.getKeyId(run))) {
-                sumPreviousFrame(frames, run, scratch);
-            }
+        for (int run = findUntrackedRun(runs, 0); run < runs.getCount(); run = findUntrackedRun(runs, run + 1)) {
+            sumPreviousFrame(frames, run, scratch);
         }
+    }
+
+    private int findUntrackedRun(KeyRuns runs, int firstRun) {
+        int run = firstRun;
+        while (run < runs.getCount() && tracksKey(runs.getKeyId(run))) {
+            run++;
+        }
+        return run;
     }
 
     private void sumPreviousFrame(Frames frames, int run, Digits scratch) {
@@ -159,14 +167,36 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         }
     }
 
-    private void subtractDisplacedValues(Frames frames, Digits displaced, Digits changes) {
-        format.splitValues(frames.loadDisplacedValues(), rowCount, displaced);
+    /** Each row displaces one value from a full ROWS frame, which is in the block or in the history. */
+    private void subtractDisplacedValues(Frames frames, Scratch scratch, Digits changes) {
+        RingSegments displaced = frames.listDisplacedValues(scratch.values);
+        int[] rows = displaced.getIndexes();
+        int count = displaced.getEntryCount();
+        format.splitValues(scratch.values, count, scratch.digits);
         for (int digit = 0; digit < digitFields.length; digit++) {
-            long[] subtrahends = displaced.getLane(digit);
             long[] lane = changes.getLane(digit);
-            for (int row = 0; row < rowCount; row++) {
-                lane[row] -= subtrahends[row];
+            subtractWithinRuns(frames.getRuns(), frames.getRowLimit(), lane);
+            subtractAtRows(scratch.digits.getLane(digit), rows, count, lane);
+        }
+    }
+
+    private static void subtractWithinRuns(KeyRuns runs, int distance, long[] lane) {
+        for (int run = 0; run < runs.getCount(); run++) {
+            if (runs.getLength(run) > distance) {
+                subtractPreceding(runs.getStart(run) + distance, runs.getEnd(run), distance, lane);
             }
+        }
+    }
+
+    private static void subtractPreceding(int firstRow, int endRow, int distance, long[] lane) {
+        for (int row = endRow - 1; row >= firstRow; row--) {
+            lane[row] -= lane[row - distance];
+        }
+    }
+
+    private static void subtractAtRows(long[] subtrahends, int[] rows, int count, long[] lane) {
+        for (int i = 0; i < count; i++) {
+            lane[rows[i]] -= subtrahends[i];
         }
     }
 

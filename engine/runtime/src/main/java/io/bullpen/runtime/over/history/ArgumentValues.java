@@ -4,13 +4,13 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.ColumnBuffer;
 import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.block.ValueReader;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.VectorCodec;
@@ -25,7 +25,7 @@ public final class ArgumentValues {
     private final @Nullable ValueReader reader;
     private final Supplier<ValueArray> block;
     private final ColumnBuffer strings;
-    private final ExponentRange exponents = new ExponentRange();
+    
     private final Vector single;
 
     /** Creates the values of {@code argument}, which is null for {@code COUNT(*)}. */
@@ -59,10 +59,7 @@ public final class ArgumentValues {
         return reader != null;
     }
 
-    /** Returns the exponents of all values so far, if they are doubles. */
-    public ExponentRange getExponents() {
-        return exponents;
-    }
+
 
     public ValueArray getBlock() {
         return block.get();
@@ -75,8 +72,12 @@ public final class ArgumentValues {
             getBlock().fillWords(rowCount, 0);
             return;
         }
-        reader.readValues(rowCount, getBlock());
-        admitValues(getBlock(), rowCount);
+        ValueBounds bounds = reader.readValues(rowCount, getBlock());
+        // Rows that the filters have removed must not widen the history.
+        if (bounds == null || !history.getBounds().includes(bounds)) {
+            bounds = ValueBounds.measureValues(getBlock(), rowCount, type);
+        }
+        history.admitValues(getBlock(), rowCount, bounds);
     }
 
     /** Appends the block to the history, as by {@link RowHistory#appendRuns}. */
@@ -121,12 +122,7 @@ public final class ArgumentValues {
         return history.getRetainedBytes() + strings.getRetainedBytes();
     }
 
-    void admitValues(ValueArray values, int count) {
-        history.admitValues(values, count);
-        if (type.kind() == TypeKind.DOUBLE) {
-            exponents.addValues(values.getWords(), count);
-        }
-    }
+
 
     private StringDictionary getDictionary() {
         return strings.read().getDictionary();

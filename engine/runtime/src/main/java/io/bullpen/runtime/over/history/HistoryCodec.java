@@ -6,6 +6,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.state.VectorCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -115,7 +116,7 @@ public final class HistoryCodec {
     private void appendValues(KeyRuns runs, Vector rows) {
         ValueArray values = valueBuffer.get();
         values.encodeVector(rows, runs.getRowCount());
-        argument.admitValues(values, runs.getRowCount());
+        history.admitValues(values, runs.getRowCount(), ValueBounds.measureValues(values, runs.getRowCount(), rows.getType()));
         history.appendRuns(runs, values, null);
     }
 

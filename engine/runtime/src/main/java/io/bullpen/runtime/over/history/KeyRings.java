@@ -57,7 +57,7 @@ final class KeyRings {
     /** Moves the head past {@code rowCount} new rows, after which the ring retains {@code size} values. */
     void advanceHead(int keyId, int rowCount, int size) {
         int capacity = getCapacity(keyId);
-        setCursor(keyId, wrapIndex(getHead(keyId) - capacity + Math.min(rowCount, size), capacity), size);
+        setCursor(keyId, wrapIndex(getHead(keyId) - capacity + rowCount, capacity), size);
     }
 
     /** Pairs {@code count} entries, from the one that is {@code distance} before the head, with indexes from {@code index}. */

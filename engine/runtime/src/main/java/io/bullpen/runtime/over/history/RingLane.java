@@ -1,25 +1,25 @@
 package io.bullpen.runtime.over.history;
 
-import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /** One word per ring address. A word takes 32 bits for as long as all words fit them. */
 final class RingLane {
-    private int[] narrowWords = {0};
+    private static final int WIDE_WORDS_PER_CACHE_LINE = 8;
+
+    private int[] narrowWords = {};
     private long[] wideWords = {};
-    /** The absolute value of each word so far, other than {@link ValueArray#NULL_WORD}, has at most this many bits. */
-    private int magnitudeBits;
-    /** Keeps the JIT compiler from removing the loads of {@link #prefetchSegments}. */
+    private boolean wide;
+    /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
     long prefetchedBits;
 
     /** Returns a lane with {@code length} addresses that can store the words of this one. */
     RingLane createEmptyCopy(int length) {
         RingLane copy = new RingLane();
-        copy.magnitudeBits = magnitudeBits;
-        copy.narrowWords = new int[isWide() ? 0 : length];
-        copy.wideWords = new long[isWide() ? length : 0];
+        copy.wide = wide;
+        copy.narrowWords = new int[wide ? 0 : length];
+        copy.wideWords = new long[wide ? length : 0];
         return copy;
     }
 
@@ -35,82 +35,85 @@ final class RingLane {
         return narrowWords.length + wideWords.length;
     }
 
-    int getMagnitudeBits() {
-        return magnitudeBits;
-    }
 
-    /** Prepares the lane to store the first {@code count} of {@code words}. */
-    void admitWords(long[] words, int count) {
-        int bits = Math.max(magnitudeBits, countMagnitudeBits(words, count));
-        if (!isWide() && bits >= Integer.SIZE) {
+
+    /** Prepares the lane to store {@link ValueArray#NULL_WORD}, and words whose absolute values have {@code magnitudeBits}. */
+    void reserveBits(int magnitudeBits) {
+        if (!wide && magnitudeBits >= Integer.SIZE) {
             wideWords = new long[narrowWords.length];
             Arrays.setAll(wideWords, this::getWord);
             narrowWords = IntArrays.EMPTY_ARRAY;
+            wide = true;
         }
-        magnitudeBits = bits;
     }
 
     long getWord(int address) {
-        return isWide() ? wideWords[address] : widenWord(narrowWords[address]);
+        return wide ? wideWords[address] : widenWord(narrowWords[address]);
     }
 
-    void loadSegments(RingSegments segments, long[] target) {
-        prefetchSegments(segments);
-        for (int segment = 0; segment < segments.count; segment++) {
-            loadWords(segments.addresses[segment], target, segments.indexes[segment], segments.lengths[segment]);
+    /** Copies the word of each entry to its index in {@code target}. */
+    void loadEntries(RingSegments segments, long[] target) {
+        prefetchEntries(segments);
+        int[] addresses = segments.getAddresses();
+        int[] indexes = segments.getIndexes();
+        int entryCount = segments.getEntryCount();
+        for (int entry = 0; entry < entryCount; entry++) {
+            target[indexes[entry]] = getWord(addresses[entry]);
         }
     }
 
-    /** Is {@link RowHistory#loadPrecedingValues} for this lane. */
-    void loadPrecedingWords(KeyRings rings, KeyRuns runs, int[] visibleCounts, int distance, long[] target) {
-        prefetchPrecedingWords(rings, runs, visibleCounts, distance);
-        for (int run = 0; run < runs.getCount(); run++) {
-            int keyId = runs.getKeyId(run);
-            int retainedCount = Math.min(visibleCounts[run], distance);
-            int row = runs.getStart(run) + distance - retainedCount;
-            int endRow = Math.min(runs.getEnd(run), row + retainedCount);
-            int firstAddress = rings.getFirstAddress(keyId);
-            int capacity = rings.getCapacity(keyId);
-            int index = rings.getHead(keyId) - retainedCount;
-            for (; row < endRow; row++, index++) {
-                target[row] = getWord(firstAddress + KeyRings.wrapIndex(index, capacity));
-            }
+    /** Copies the words of the entries to consecutive elements of {@code target}. */
+    void listEntries(RingSegments segments, long[] target) {
+        prefetchEntries(segments);
+        int[] addresses = segments.getAddresses();
+        int entryCount = segments.getEntryCount();
+        for (int entry = 0; entry < entryCount; entry++) {
+            target[entry] = getWord(addresses[entry]);
         }
     }
 
-    /** Stores the retained rows of {@code runs}, once the heads of their rings have advanced past them. */
-    void storeRuns(KeyRings rings, KeyRuns runs, long[] source) {
-        for (int run = 0; run < runs.getCount(); run++) {
-            int keyId = runs.getKeyId(run);
-            int count = Math.min(runs.getLength(run), rings.getSize(keyId));
-            int endRow = runs.getEnd(run);
-            int firstAddress = rings.getFirstAddress(keyId);
-            int capacity = rings.getCapacity(keyId);
-            int index = rings.getHead(keyId) - count;
-            for (int row = endRow - count; row < endRow; row++, index++) {
-                setWord(firstAddress + KeyRings.wrapIndex(index, capacity), source[row]);
-            }
+    /** Copies the word at the index of each entry in {@code source} to its address. */
+    void storeEntries(RingSegments segments, long[] source) {
+        prefetchEntries(segments);
+        int[] addresses = segments.getAddresses();
+        int[] indexes = segments.getIndexes();
+        int entryCount = segments.getEntryCount();
+        for (int entry = 0; entry < entryCount; entry++) {
+            setWord(addresses[entry], source[indexes[entry]]);
         }
     }
 
-    /** Loads both ends of each segment into the cache. */
-    void prefetchSegments(RingSegments segments) {
+
+
+
+
+    /** Loads all cache lines of the entries, in loops that do nothing else. Any other loop pays several times as much. */
+    void prefetchEntries(RingSegments segments) {
+        int[] addresses = segments.getAddresses();
+        int[] starts = segments.getStarts();
         long bits = 0;
-        for (int segment = 0; segment < segments.count; segment++) {
-            int first = segments.addresses[segment];
-            int last = first + segments.lengths[segment] - 1;
-            bits |= isWide() ? wideWords[first] | wideWords[last] : narrowWords[first] | narrowWords[last];
+        for (int segment = 0; segment < segments.getCount(); segment++) {
+            bits |= getStoredBits(addresses[starts[segment]]) | getStoredBits(addresses[starts[segment + 1] - 1]);
+        }
+        int entryCount = segments.getEntryCount();
+        for (int entry = 0; entry < entryCount; entry += WIDE_WORDS_PER_CACHE_LINE) {
+            bits |= getStoredBits(addresses[entry]);
         }
         prefetchedBits = bits;
     }
 
     /** Copies each segment to the address of {@code target} that equals its index. Both lanes have the same width. */
     void copySegments(RingSegments segments, RingLane target) {
-        prefetchSegments(segments);
-        Object sourceWords = isWide() ? wideWords : narrowWords;
-        Object targetWords = isWide() ? target.wideWords : target.narrowWords;
-        for (int i = 0; i < segments.count; i++) {
-            System.arraycopy(sourceWords, segments.addresses[i], targetWords, segments.indexes[i], segments.lengths[i]);
+        long bits = 0;
+        for (int i = 0; i < segments.getCount(); i++) {
+            bits |= getStoredBits(segments.getFirstAddress(i));
+        }
+        prefetchedBits = bits;
+        Object sourceWords = wide ? wideWords : narrowWords;
+        Object targetWords = wide ? target.wideWords : target.narrowWords;
+        int[] starts = segments.getStarts();
+        for (int i = 0; i < segments.getCount(); i++) {
+            System.arraycopy(sourceWords, segments.getFirstAddress(i), targetWords, segments.getFirstIndex(i), starts[i + 1] - starts[i]);
         }
     }
 
@@ -118,43 +121,25 @@ final class RingLane {
         return (long) narrowWords.length * Integer.BYTES + (long) wideWords.length * Long.BYTES;
     }
 
-    private boolean isWide() {
-        return magnitudeBits >= Integer.SIZE;
-    }
 
-    private void loadWords(int address, long[] target, int index, int count) {
-        for (int i = 0; i < count; i++) {
-            target[index + i] = getWord(address + i);
-        }
-    }
 
-    /** A run that needs no word loads address 0, so that the loop has no branch. */
-    private void prefetchPrecedingWords(KeyRings rings, KeyRuns runs, int[] visibleCounts, int distance) {
-        long bits = 0;
-        for (int run = 0; run < runs.getCount(); run++) {
-            int retainedCount = Math.min(visibleCounts[run], distance);
-            int neededMask = (distance - retainedCount - Math.min(runs.getLength(run), distance)) >> 31;
-            int address = rings.getAddress(runs.getKeyId(run), retainedCount) & neededMask;
-            bits |= isWide() ? wideWords[address] : narrowWords[address];
-        }
-        prefetchedBits = bits;
-    }
 
-    private void setWord(int address, long word) {
-        if (isWide()) {
+
+
+
+    private long getStoredBits(int address) {
+return wide ? wideWords[address] : narrowWords[address];
+}
+
+private void setWord(int address, long word) {
+        if (wide) {
             wideWords[address] = word;
         } else {
             narrowWords[address] = narrowWord(word);
         }
     }
 
-    private static int countMagnitudeBits(long[] words, int count) {
-        long magnitudes = 0;
-        for (int i = 0; i < count; i++) {
-            magnitudes |= Math.abs(words[i]);
-        }
-        return Long.SIZE - Long.numberOfLeadingZeros(magnitudes & Long.MAX_VALUE);
-    }
+
 
     /** Copies the sign bit, so that {@link ValueArray#NULL_WORD} becomes {@link Integer#MIN_VALUE}. */
     private static int narrowWord(long word) {

@@ -2,8 +2,9 @@ package io.bullpen.runtime.over.history;
 
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.key.OperatorKeys;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,20 @@ public final class RowHistory {
     private final int rowLimit;
     private final int maxSize;
     private final Supplier<RingSegments> segmentBuffer;
-    private final IntArrayList growingRuns = new IntArrayList();
+    private final Supplier<Buffers> buffers;
     private RingLane words = new RingLane();
     /** Null until a block is wide. */
     private @Nullable RingLane highWords;
 
+    private ValueBounds bounds = ValueBounds.EMPTY;
     private int usedAddressCount;
+
+    private static final class Buffers {
+        /** The size of each run's ring after the append. */
+        int[] nextSizes = {};
+
+        int[] growingRuns = {};
+    }
 
     /**
      * Creates an empty history.
@@ -40,6 +49,7 @@ public final class RowHistory {
         maxSize = hasRange ? Integer.MAX_VALUE : rowLimit;
         rings = new KeyRings(keys.getRecords());
         segmentBuffer = keys.getBorrower().bindBuffer(RingSegments.class, RingSegments::new);
+buffers = keys.getBorrower().bindBuffer(Buffers.class, Buffers::new);
     }
 
     public int getSize(int keyId) {
@@ -52,18 +62,24 @@ public final class RowHistory {
 
     /** Returns a b such that each integer so far is in {@code [-2^b, 2^b)}. */
     public int getMagnitudeBits() {
-        return highWords != null ? Long.SIZE + highWords.getMagnitudeBits() : words.getMagnitudeBits();
+        return highWords != null ? Long.SIZE + bounds.highWordBits() : bounds.wordBits();
+    }
+
+    /** Returns the bounds of all values so far. */
+    public ValueBounds getBounds() {
+return bounds;
     }
 
     /** Prepares to append {@code count} values. Afterwards they are wide exactly if this history is. */
-    public void admitValues(ValueArray values, int count) {
+    public void admitValues(ValueArray values, int count, ValueBounds valueBounds) {
+bounds = bounds.uniteWith(valueBounds);
         if (values.isWide() && highWords == null) {
             highWords = words.deriveHighWords();
         }
-        words.admitWords(values.getWords(), count);
+        words.reserveBits(bounds.wordBits());
         if (highWords != null) {
             values.widenValues(count);
-            highWords.admitWords(values.getLeadingWords(), count);
+            highWords.reserveBits(bounds.highWordBits());
         }
     }
 
@@ -79,11 +95,12 @@ public final class RowHistory {
                 rings.setCursor(runs.getKeyId(run), 0, computeNextSize(runs, run, rangeSizes));
             }
         } else if (maxSize > 0) {
-            advanceHeads(runs, rangeSizes);
             growRings(runs, rangeSizes);
-            words.storeRuns(rings, runs, values.getWords());
+RingSegments segments = advanceHeads(runs);
+segments.expandEntries();
+            words.storeEntries(segments, values.getWords());
             if (highWords != null) {
-                highWords.storeRuns(rings, runs, values.getLeadingWords());
+                highWords.storeEntries(segments, values.getLeadingWords());
             }
         }
     }
@@ -112,26 +129,27 @@ public final class RowHistory {
 
     /** Writes the requested values to {@code target}, which is wide exactly if this history is. */
     public void loadValues(RingSegments requests, ValueArray target) {
-        words.loadSegments(requests, target.getWords());
+        requests.expandEntries();
+words.loadEntries(requests, target.getWords());
         if (highWords != null) {
-            highWords.loadSegments(requests, target.getLeadingWords());
+            highWords.loadEntries(requests, target.getLeadingWords());
         }
     }
 
-    /**
-     * Writes the value that is {@code distance} before each row of {@code runs} to {@code target}, if it is among the last
-     * {@code visibleCounts[run]} values of the history. Leaves the other rows unchanged.
-     */
-    public void loadPrecedingValues(KeyRuns runs, int[] visibleCounts, int distance, ValueArray target) {
-        words.loadPrecedingWords(rings, runs, visibleCounts, distance, target.getWords());
+    /** Replaces the values of {@code target} by the requested ones, in order and regardless of their indexes. */
+    public void listValues(RingSegments requests, ValueArray target) {
+        requests.expandEntries();
+        target.reset(requests.getEntryCount(), isWide());
+        words.listEntries(requests, target.getWords());
         if (highWords != null) {
-            highWords.loadPrecedingWords(rings, runs, visibleCounts, distance, target.getLeadingWords());
+            highWords.listEntries(requests, target.getLeadingWords());
         }
     }
 
-    /** Loads the first and the last value of each request into the cache. */
+    /** Loads the requested values into the cache. */
     public void prefetchValues(RingSegments requests) {
-        words.prefetchSegments(requests);
+        requests.expandEntries();
+words.prefetchEntries(requests);
     }
 
     /** Returns a cursor that is valid until the next append. {@code values} has the admitted values of {@code runs}. */
@@ -148,41 +166,56 @@ public final class RowHistory {
         return words.getRetainedBytes() + (highWords != null ? highWords.getRetainedBytes() : 0);
     }
 
+
+
+    /** Returns the segments that the retained rows of {@code runs} get. */
+    private RingSegments advanceHeads(KeyRuns runs) {
+        RingSegments segments = beginRequests(runs.getCount());
+        int[] nextSizes = buffers.get().nextSizes;
+        for (int run = 0; run < runs.getCount(); run++) {
+            int keyId = runs.getKeyId(run);
+            int size = nextSizes[run];
+            int count = Math.min(runs.getLength(run), size);
+            rings.addSegments(keyId, 0, count, runs.getEnd(run) - count, segments);
+            rings.advanceHead(keyId, count, size);
+        }
+        return segments;
+    }
+
+    /** Fills {@code borrowed}, and returns the number of runs whose rings are too small. */
+    private int listGrowingRuns(KeyRuns runs, int @Nullable [] rangeSizes, Buffers borrowed) {
+        borrowed.nextSizes = IntArrays.grow(borrowed.nextSizes, runs.getCount(), 0);
+        borrowed.growingRuns = IntArrays.grow(borrowed.growingRuns, runs.getCount(), 0);
+        int growingCount = 0;
+        for (int run = 0; run < runs.getCount(); run++) {
+            int capacity = rings.getCapacity(runs.getKeyId(run));
+            int size = computeNextSize(runs, run, rangeSizes);
+            borrowed.nextSizes[run] = size;
+            borrowed.growingRuns[growingCount] = run;
+            growingCount += (capacity - size) >>> 31;
+        }
+        return growingCount;
+    }
+
     private int computeNextSize(KeyRuns runs, int run, int @Nullable [] rangeSizes) {
         int limit = rangeSizes == null ? maxSize : Math.max(rowLimit, rangeSizes[run]);
         return Math.min(rings.getSize(runs.getKeyId(run)) + runs.getLength(run), limit);
     }
 
-    /** Lists the runs whose rings are too small in {@code growingRuns}, and advances the heads of all others. */
-    private void advanceHeads(KeyRuns runs, int @Nullable [] rangeSizes) {
-        growingRuns.size(runs.getCount());
-        int[] listedRuns = growingRuns.elements();
-        int listedCount = 0;
-        for (int run = 0; run < runs.getCount(); run++) {
-            int size = computeNextSize(runs, run, rangeSizes);
-            if (size > rings.getCapacity(runs.getKeyId(run))) {
-                listedRuns[listedCount++] = run;
-            } else {
-                rings.advanceHead(runs.getKeyId(run), runs.getLength(run), size);
-            }
-        }
-        growingRuns.size(listedCount);
-    }
-
     private void growRings(KeyRuns runs, int @Nullable [] rangeSizes) {
+        Buffers borrowed = buffers.get();
+        int growingCount = listGrowingRuns(runs, rangeSizes, borrowed);
         long addressCount = 0;
-        for (int i = 0; i < growingRuns.size(); i++) {
-            addressCount += roundCapacity(computeNextSize(runs, growingRuns.getInt(i), rangeSizes));
+        for (int i = 0; i < growingCount; i++) {
+            addressCount += roundCapacity(borrowed.nextSizes[borrowed.growingRuns[i]]);
         }
         if (addressCount > words.getLength() - usedAddressCount) {
             compactRings(addressCount);
         }
-        RingSegments segments = beginRequests(growingRuns.size());
-        for (int i = 0; i < growingRuns.size(); i++) {
-            int run = growingRuns.getInt(i);
-            int size = computeNextSize(runs, run, rangeSizes);
-            moveRing(runs.getKeyId(run), roundCapacity(size), segments);
-            rings.advanceHead(runs.getKeyId(run), runs.getLength(run), size);
+        RingSegments segments = beginRequests(growingCount);
+        for (int i = 0; i < growingCount; i++) {
+            int run = borrowed.growingRuns[i];
+            moveRing(runs.getKeyId(run), roundCapacity(borrowed.nextSizes[run]), segments);
         }
         copySegments(segments, words, highWords);
     }

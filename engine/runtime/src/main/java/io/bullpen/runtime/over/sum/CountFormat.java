@@ -24,17 +24,5 @@ record CountFormat() implements SumFormat {
         System.arraycopy(sums.getLane(0), 0, target.getWords(), 0, count);
     }
 
-    /** Marks each row of {@code target} as NULL whose sum in another format has no values. */
-    static void markEmptySums(long[] lowerDigits, int countBits, int count, Vector target) {
-        long signBits = 0;
-        for (int row = 0; row < count; row++) {
-            signBits |= SumFormat.getCount(lowerDigits[row], countBits) - 1;
-        }
-        if (signBits < 0) {
-            byte[] marks = target.useMarks();
-            for (int row = 0; row < count; row++) {
-                marks[row] = (byte) ((SumFormat.getCount(lowerDigits[row], countBits) - 1) >>> 63);
-            }
-        }
-    }
+
 }

@@ -2,7 +2,7 @@ package io.bullpen.runtime.over.sum;
 
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.over.block.ValueArray;
-import io.bullpen.runtime.over.history.ExponentRange;
+import io.bullpen.runtime.over.block.ValueBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,18 +21,18 @@ record DoubleFormat(int countBits, int upperExponent, int lowerExponent, boolean
     /** The format changes, and sums are computed again, only when values have grown by this many bits. */
     private static final int EXPONENT_STEP = 4;
     /** Adding this to a number below 2^51 rounds it to an integer, by which the word of the sum exceeds that of this one. */
-    private static final double ROUNDING_BIAS = 0x1.8p52;
+    static final double ROUNDING_BIAS = 0x1.8p52;
 
     private static final int MAX_PART_BITS = 50;
 
-    /** Returns a format for all doubles with the given {@code exponents}, or null if there is none. */
-    static @Nullable DoubleFormat fitExponents(ExponentRange exponents, int countBits, boolean average) {
+    /** Returns a format for all doubles within {@code bounds}, or null if there is none. */
+    static @Nullable DoubleFormat fitExponents(ValueBounds bounds, int countBits, boolean average) {
         int upperBits = Math.min(Double.PRECISION - countBits, MAX_PART_BITS);
         int limitExponent =
-                exponents.isEmpty() ? 0 : Math.ceilDiv(exponents.getMax() + 1, EXPONENT_STEP) * EXPONENT_STEP;
+                !bounds.hasExponents() ? 0 : Math.ceilDiv(bounds.maxExponent() + 1, EXPONENT_STEP) * EXPONENT_STEP;
         int upperExponent = limitExponent - upperBits;
         int lowerExponent = upperExponent - Math.min(upperBits, SumFormat.countLowerBits(countBits));
-        return Math.abs(limitExponent) <= MAX_EXPONENT && exponents.getMin() - (Double.PRECISION - 1) >= lowerExponent
+        return Math.abs(limitExponent) <= MAX_EXPONENT && bounds.minExponent() - (Double.PRECISION - 1) >= lowerExponent
                 ? new DoubleFormat(countBits, upperExponent, lowerExponent, average)
                 : null;
     }
@@ -72,9 +72,9 @@ record DoubleFormat(int countBits, int upperExponent, int lowerExponent, boolean
         long[] words = target.getWords();
         for (int row = 0; row < count; row++) {
             double sum = (double) upper[row] * upperUnit + (double) (lower[row] >> countBits) * lowerUnit;
-            int divisor = Math.max((int) SumFormat.getCount(lower[row], countBits), 1);
-            words[row] = Double.doubleToRawLongBits(average ? sum / divisor : sum);
+            
+            words[row] = Double.doubleToRawLongBits(average ? sum / Counts.getCount(lower[row], countBits) : sum);
         }
-        CountFormat.markEmptySums(lower, countBits, count, target);
+        Counts.markEmptySums(lower, countBits, count, target);
     }
 }

@@ -29,7 +29,7 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
         int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(maxFrameSize);
         RowHistory history = argument.getHistory();
         if (argument.getType().kind() == TypeKind.DOUBLE) {
-            return history.isWide() ? null : DoubleFormat.fitExponents(argument.getExponents(), countBits, average);
+            return history.isWide() ? null : DoubleFormat.fitExponents(history.getBounds(), countBits, average);
         }
         int scale = argument.getType().scale();
         if (history.getMagnitudeBits() <= countLowerBits(countBits)) {
@@ -44,10 +44,7 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
         return Long.SIZE - 1 - 2 * countBits;
     }
 
-    /** Returns the number of values in a sum whose digit 0 is {@code lowerDigit}. */
-    static long getCount(long lowerDigit, int countBits) {
-        return lowerDigit & ((1L << countBits) - 1);
-    }
+
 
     int getDigitCount();
 

@@ -45,7 +45,7 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
         long[] lower = sums.getLane(0);
         long[] upper = sums.getLane(1);
         for (int row = 0; row < count; row++) {
-            long valueCount = SumFormat.getCount(lower[row], countBits);
+            long valueCount = Counts.getCount(lower[row], countBits);
             if (valueCount == 0) {
                 target.setMark(row, Vector.NULL);
             } else {
@@ -69,13 +69,15 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
                 >= (type.kind() == TypeKind.DECIMAL ? Math.pow(10, type.precision() - type.scale() + scale) : 0x1p63)) {
             return null;
         }
-        double[] values = buffer.reserveValues(count);
+        double unit = Math.pow(10, -scale);
+double[] values = buffer.reserveValues(count);
         for (int row = 0; row < count; row++) {
             // Rounding the carry keeps the two terms from cancelling each other.
             long lowerSum = lower[row] >> countBits;
             long carry = (lowerSum + (1L << (lowerBits - 1))) >> lowerBits;
-            values[row] = (double) (upper[row] + carry) * radix + (double) (lowerSum - (carry << lowerBits));
+            double sum = (double) (upper[row] + carry) * radix + (double) (lowerSum - (carry << lowerBits));
+values[row] = sum * unit * Counts.getResultFactor(Counts.getCount(lower[row], countBits), average);
         }
-        return new WordFormat(countBits, scale, average).scaleEstimates(values, lower, count, type);
+        return Counts.describeEstimates(values, type, average);
     }
 }

@@ -10,12 +10,11 @@ import io.bullpen.runtime.over.block.ValueArray;
 
 /** Integers or unscaled decimals with {@code scale} that fit one digit. */
 record WordFormat(int countBits, int scale, boolean average) implements SumFormat {
-    /** Outweighs three rounding errors, and so moves a tie away from zero. */
-    private static final double TIE_FACTOR = 1 + 0x1p-51;
+    /** Outweighs four rounding errors, and so moves a tie away from zero. */
+    private static final double TIE_FACTOR = 1 + 0x1p-50;
     /** Below this, {@link #TIE_FACTOR} moves no other quotient to or across a tie. */
-    private static final double MAX_DIVIDEND = 0x1p49;
-    /** Covers 16 rounding errors. */
-    private static final double RELATIVE_ERROR = 0x1p-49;
+    private static final double MAX_DIVIDEND = 0x1p48;
+    
 
     @Override
     public int getDigitCount() {
@@ -35,59 +34,54 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     @Override
     public void writeResults(Digits sums, int count, Vector target) {
         long[] digits = sums.getLane(0);
-        long[] words = target.getWords();
-        for (int row = 0; row < count; row++) {
-            words[row] = digits[row] >> countBits;
-        }
-        CountFormat.markEmptySums(digits, countBits, count, target);
         if (average) {
-            divideSums(digits, count, target);
+            writeAverages(digits, count, target);
+        } else {
+            long[] words = target.getWords();
+            for (int row = 0; row < count; row++) {
+                words[row] = digits[row] >> countBits;
+            }
         }
+        Counts.markEmptySums(digits, countBits, count, target);
     }
 
     @Override
     public Estimates estimateResults(Digits sums, int count, SqlType type, EstimateBuffer buffer) {
         long[] digits = sums.getLane(0);
-        double[] values = buffer.reserveValues(count);
-        for (int row = 0; row < count; row++) {
-            values[row] = (double) (digits[row] >> countBits);
-        }
-        return scaleEstimates(values, digits, count, type);
-    }
-
-    /** Turns approximate unscaled sums into estimates of results of {@code type}. {@code lowerDigits} has their counts. */
-    Estimates scaleEstimates(double[] values, long[] lowerDigits, int count, SqlType type) {
         double unit = Math.pow(10, -scale);
-        long maxDivisor = average ? Long.MAX_VALUE : 1;
+double[] values = buffer.reserveValues(count);
         for (int row = 0; row < count; row++) {
-            // A sum without values yields 0 / 0, which is NaN.
-            values[row] =
-                    values[row] * unit / (double) Math.min(SumFormat.getCount(lowerDigits[row], countBits), maxDivisor);
+            values[row] = (double) (digits[row] >> countBits) * unit * Counts.getResultFactor(Counts.getCount(digits[row], countBits), average);
         }
-        return new Estimates(values, RELATIVE_ERROR, average ? Math.pow(10, -type.scale()) : 0);
+        return Counts.describeEstimates(values, type, average);
     }
 
-    private void divideSums(long[] digits, int count, Vector target) {
-        long[] sums = target.getWords();
+
+
+
+
+
+
+
+
+    private void writeAverages(long[] digits, int count, Vector target) {
         double multiplier = (double) Decimals.getPowerOfTen(target.getType().scale() - scale);
-        if (MagnitudeBounds.computeIntegerBound(sums, count) * multiplier < MAX_DIVIDEND) {
-            divideAsDoubles(sums, multiplier * TIE_FACTOR, digits, count);
+        double sumBound = Math.scalb(MagnitudeBounds.computeIntegerBound(digits, count), -countBits) + 1;
+        if (sumBound * multiplier < MAX_DIVIDEND) {
+            divideAsDoubles(digits, multiplier * TIE_FACTOR, count, target.getWords());
             return;
         }
         for (int row = 0; row < count; row++) {
-            Decimals.divide(sums[row] >> 63, sums[row], scale, 0, getDivisor(digits[row]), 0, target, row);
+            int divisor = Math.max(Counts.getCount(digits[row], countBits), 1);
+            Decimals.divide(digits[row] >> 63, digits[row] >> countBits, scale, 0, divisor, 0, target, row);
         }
     }
 
-    /** Rounds half up. Processors have vector instructions to divide doubles, but none to divide integers. */
-    private void divideAsDoubles(long[] sums, double multiplier, long[] digits, int count) {
+    /** Rounds half up. The quotient of a sum without values is unspecified. */
+    private void divideAsDoubles(long[] digits, double multiplier, int count, long[] quotients) {
         for (int row = 0; row < count; row++) {
-            sums[row] = (long) Math.rint((double) sums[row] * multiplier / (double) getDivisor(digits[row]));
+            double quotient = (double) (digits[row] >> countBits) * multiplier * Counts.getReciprocal(Counts.getCount(digits[row], countBits));
+            quotients[row] = Double.doubleToRawLongBits(quotient + DoubleFormat.ROUNDING_BIAS) - Double.doubleToRawLongBits(DoubleFormat.ROUNDING_BIAS);
         }
-    }
-
-    private long getDivisor(long digit) {
-        long valueCount = SumFormat.getCount(digit, countBits);
-        return valueCount | ((valueCount - 1) >>> 63);
     }
 }
