@@ -7,12 +7,12 @@ import io.bullpen.data.TypeKind;
  * Bounds of the values of some {@link ValueArray}s, other than NULLs.
  *
  * @param wordBits the most bits in the absolute value of a low word
- * @param highWordBits the same for the high words of wide arrays
+ * @param highWordBits the same for the high words of wide arrays, or -1 if none is wide
  * @param minExponent at most the binary exponent of every double other than zero
  * @param maxExponent at least the binary exponent of every double
  */
 public record ValueBounds(int wordBits, int highWordBits, int minExponent, int maxExponent) {
-    public static final ValueBounds EMPTY = new ValueBounds(0, 0, Double.MAX_EXPONENT + 1, Double.MIN_EXPONENT - 1);
+    public static final ValueBounds EMPTY = new ValueBounds(0, -1, Double.MAX_EXPONENT + 1, Double.MIN_EXPONENT - 1);
 
     /** Returns the bounds of the first {@code count} of {@code values}, which have {@code type}. */
     public static ValueBounds measureValues(ValueArray values, int count, SqlType type) {
@@ -27,7 +27,7 @@ public record ValueBounds(int wordBits, int highWordBits, int minExponent, int m
         }
         return new ValueBounds(
                 countMagnitudeBits(words, count),
-                countMagnitudeBits(values.getLeadingWords(), values.isWide() ? count : 0),
+                values.isWide() ? countMagnitudeBits(values.getLeadingWords(), count) : -1,
                 Math.getExponent(Double.longBitsToDouble(minMagnitude)),
                 Math.getExponent(Double.longBitsToDouble(maxMagnitude)));
     }
@@ -46,7 +46,7 @@ public record ValueBounds(int wordBits, int highWordBits, int minExponent, int m
     }
 
     public boolean includes(ValueBounds other) {
-        return uniteWith(other).equals(this);
+        return wordBits >= other.wordBits && highWordBits >= other.highWordBits && minExponent <= other.minExponent && maxExponent >= other.maxExponent;
     }
 
     private static int countMagnitudeBits(long[] words, int count) {

@@ -3,7 +3,6 @@ package io.bullpen.runtime.over.frame;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RowHistory;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -95,10 +94,10 @@ computePreviousSizes(runs, previousSizes);
 
     /** Is {@link #getPreviousSize} for all runs. */
     private void computePreviousSizes(KeyRuns runs, int[] sizes) {
-        RowHistory history = argument.getHistory();
+        int[] retainedCounts = argument.getBlockRings().getSizes();
         int[] rangeSizes = range != null ? range.getPreviousSizes() : null;
         for (int run = 0; run < runs.getCount(); run++) {
-            sizes[run] = Math.min(history.getSize(runs.getKeyId(run)), rangeSizes != null ? rangeSizes[run] : rowLimit);
+            sizes[run] = Math.min(retainedCounts[run], rangeSizes != null ? rangeSizes[run] : rowLimit);
         }
         for (int run = 0; start.hidesRows() && run < runs.getCount(); run++) {
             sizes[run] = Math.min(sizes[run], start.countVisibleRows(runs.getKeyId(run)));

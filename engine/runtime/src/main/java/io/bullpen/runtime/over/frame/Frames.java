@@ -3,7 +3,8 @@ package io.bullpen.runtime.over.frame;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RingSegments;
+import io.bullpen.runtime.over.history.RingEntries;
+import io.bullpen.runtime.over.history.RingList;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.history.RunCursor;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -19,14 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class Frames {
     private final KeyRuns selectedRuns = new KeyRuns();
     private final ValueArray selectedValues = new ValueArray();
-    private final ValueArray loadedValues = new ValueArray();
+    private final RingList selectedRings = new RingList();
+private final ValueArray loadedValues = new ValueArray();
     private int[] selectedRangeSizes = {};
     private int[] previousSizes = {};
     private int[] sizes = {};
     private @Nullable ArgumentValues argument;
     private KeyRuns runs = selectedRuns;
     private ValueArray values = selectedValues;
-    private int rowLimit;
+    private RingList rings = selectedRings;
+private int rowLimit;
     private int @Nullable [] rangeSizes;
 
     public KeyRuns getRuns() {
@@ -61,27 +64,29 @@ public final class Frames {
     }
 
     public RunCursor createCursor() {
-        return getHistory().createCursor(runs, values);
+        return getHistory().createCursor(runs, rings, values);
     }
 
     /** Loads the oldest values of each previous frame into the cache, at most as many as {@code countOfRun} returns. */
     public void prefetchOldestValues(IntUnaryOperator countOfRun) {
         RowHistory history = getHistory();
-        RingSegments requests = history.beginRequests(runs.getCount());
+        RingEntries ranges = history.beginRanges(rings);
         for (int run = 0; run < runs.getCount(); run++) {
             int count = Math.min(previousSizes[run], countOfRun.applyAsInt(run));
-            history.requestValues(runs.getKeyId(run), previousSizes[run], count, 0, requests);
+            ranges.setRange(run, previousSizes[run], count, 0);
         }
-        history.prefetchValues(requests);
+        history.prefetchValues(rings, ranges);
     }
 
     /** Returns the values of the frame that precedes {@code run}. */
     public ValueArray loadPreviousFrame(int run) {
-        RowHistory history = getHistory();
-        RingSegments requests = history.beginRequests(1);
-        history.requestValues(runs.getKeyId(run), previousSizes[run], previousSizes[run], 0, requests);
-        loadedValues.reset(previousSizes[run], values.isWide());
-        history.loadValues(requests, loadedValues);
+        int size = previousSizes[run];
+        loadedValues.reset(size, values.isWide());
+        RunCursor cursor = createCursor();
+        cursor.seekRun(run);
+        for (int i = 0; i < size; i++) {
+            cursor.copyValue(runs.getStart(run) - size + i, loadedValues, i);
+        }
         return loadedValues;
     }
 
@@ -91,17 +96,18 @@ public final class Frames {
     }
 
     /** Lists the values of the history that rows displace from their ROWS frames. The indexes of the result are those rows. */
-    public RingSegments listDisplacedValues(ValueArray target) {
-        RingSegments requests = requestPrecedingValues(rowLimit);
-        getHistory().listValues(requests, target);
-        return requests;
+    public RingEntries listDisplacedValues(ValueArray target) {
+        RingEntries ranges = selectPrecedingValues(rowLimit);
+        target.reset(runs.getRowCount(), values.isWide());
+getHistory().listValues(rings, ranges, target);
+        return ranges;
     }
 
     /** Returns the value that is {@code distance} before each row, or NULL. The distance is at most that of a ROWS frame. */
     public ValueArray loadPrecedingValues(int distance) {
         loadedValues.reset(runs.getRowCount(), values.isWide());
         loadedValues.fillWords(runs.getRowCount(), ValueArray.NULL_WORD);
-        getHistory().loadValues(requestPrecedingValues(distance), loadedValues);
+        getHistory().loadValues(rings, selectPrecedingValues(distance), loadedValues);
         for (int run = 0; run < runs.getCount(); run++) {
             if (runs.getLength(run) > distance) {
                 loadedValues.copyValues(
@@ -120,18 +126,18 @@ public final class Frames {
         countLeavingValues(leavingEnds);
         RowHistory history = getHistory();
         loadedValues.reset(leavingEnds[runs.getRowCount() - 1], values.isWide());
-        RingSegments requests = history.beginRequests(runs.getCount());
+        RingEntries ranges = history.beginRanges(rings);
         int index = 0;
         for (int run = 0; run < runs.getCount(); run++) {
             int count = leavingEnds[runs.getEnd(run) - 1] - index;
             int loadedCount = Math.min(count, previousSizes[run]);
-            history.requestValues(runs.getKeyId(run), previousSizes[run], loadedCount, index, requests);
+            ranges.setRange(run, previousSizes[run], loadedCount, index);
             if (count > loadedCount) {
                 loadedValues.copyValues(values, runs.getStart(run), index + loadedCount, count - loadedCount);
             }
             index += count;
         }
-        history.loadValues(requests, loadedValues);
+        history.loadValues(rings, ranges, loadedValues);
         return loadedValues;
     }
 
@@ -144,8 +150,7 @@ public final class Frames {
         for (int run = 0; run < runs.getCount(); run++) {
             cursor.seekRun(run);
             for (int row = runs.getStart(run); row < runs.getEnd(run); row++) {
-                loadedValues.getWords()[row] = cursor.getWord(row + 1 - sizes[row]);
-                loadedValues.getLeadingWords()[row] = cursor.getLeadingWord(row + 1 - sizes[row]);
+                cursor.copyValue(row + 1 - sizes[row], loadedValues, row);
             }
         }
         return loadedValues;
@@ -157,7 +162,8 @@ public final class Frames {
         rowLimit = frameRowLimit;
         rangeSizes = blockRangeSizes;
         runs = blockArgument.getKeys().getRuns();
-        values = blockArgument.getBlock();
+        rings = blockArgument.getBlockRings();
+values = blockArgument.getBlock();
         previousSizes = IntArrays.grow(previousSizes, runs.getCount(), 0);
     }
 
@@ -178,8 +184,10 @@ public final class Frames {
             }
         }
         runs = selectedRuns;
-        values = selectedValues;
-        rangeSizes = rangeSizes != null ? selectedRangeSizes : null;
+        rings = selectedRings;
+getHistory().loadRings(runs, rings);
+values = selectedValues;
+rangeSizes = rangeSizes != null ? selectedRangeSizes : null;
     }
 
     private RowHistory getHistory() {
@@ -202,16 +210,16 @@ public final class Frames {
         }
     }
 
-    /** Requests the values of the history that are {@code distance} before a row, for the index of that row. */
-    private RingSegments requestPrecedingValues(int distance) {
+    /** Selects the values of the history that are {@code distance} before a row, for the index of that row. */
+    private RingEntries selectPrecedingValues(int distance) {
         RowHistory history = getHistory();
-        RingSegments requests = history.beginRequests(runs.getCount());
+        RingEntries ranges = history.beginRanges(rings);
         for (int run = 0; run < runs.getCount(); run++) {
             int retainedCount = Math.min(previousSizes[run], distance);
             int missingCount = distance - retainedCount;
             int count = Math.max(Math.min(runs.getLength(run), distance) - missingCount, 0);
-            history.requestValues(runs.getKeyId(run), retainedCount, count, runs.getStart(run) + missingCount, requests);
+            ranges.setRange(run, retainedCount, count, runs.getStart(run) + missingCount);
         }
-        return requests;
+        return ranges;
     }
 }

@@ -2,8 +2,8 @@ package io.bullpen.runtime.over.frame;
 
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RingSegments;
-import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.history.RingEntries;
+import io.bullpen.runtime.over.history.RingList;
 import io.bullpen.runtime.over.history.RunCursor;
 import io.bullpen.runtime.over.key.KeyRecords;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -11,6 +11,8 @@ import java.util.function.Supplier;
 
 /** The sizes of the RANGE frames of one length in the current block, without the peers that follow each row. */
 public final class TimeRange {
+    private static final int MAX_PREFETCHED_COUNT = 64;
+
     private final long precedingNanos;
     private final ArgumentValues times;
     private final KeyRecords records;
@@ -65,7 +67,7 @@ public final class TimeRange {
         borrowed.previousSizes = IntArrays.grow(borrowed.previousSizes, runs.getCount(), 0);
         borrowed.lastSizes = IntArrays.grow(borrowed.lastSizes, runs.getCount(), 0);
         loadPreviousSizes(runs, borrowed.previousSizes);
-        RunCursor cursor = times.getHistory().createCursor(runs, times.getBlock());
+        RunCursor cursor = times.getHistory().createCursor(runs, times.getBlockRings(), times.getBlock());
         long[] blockTimes = times.getBlock().getWords();
         int[] sizes = borrowed.sizes;
         for (int run = 0; run < runs.getCount(); run++) {
@@ -85,17 +87,16 @@ public final class TimeRange {
         }
     }
 
-    /** Also loads the first time of each of those frames into the cache. */
+    /** Also loads the times that will probably leave those frames into the cache. The hardware prefetches longer ranges. */
     private void loadPreviousSizes(KeyRuns runs, int[] previousSizes) {
-        RowHistory history = times.getHistory();
-        RingSegments requests = history.beginRequests(runs.getCount());
+        RingList rings = times.getBlockRings();
+        RingEntries ranges = times.getHistory().beginRanges(rings);
         for (int run = 0; run < runs.getCount(); run++) {
-            int keyId = runs.getKeyId(run);
-            int lastSize = (int) records.getField(keyId, lastSizeField);
-            int size = lastSize > 0 ? lastSize : history.getSize(keyId);
+            int lastSize = (int) records.getField(runs.getKeyId(run), lastSizeField);
+            int size = lastSize > 0 ? lastSize : rings.getSizes()[run];
             previousSizes[run] = size;
-            history.requestValues(keyId, size, Math.min(size, runs.getLength(run) + 1), 0, requests);
+            ranges.setRange(run, size, Math.min(size, Math.min(runs.getLength(run) + 1, MAX_PREFETCHED_COUNT)), 0);
         }
-        history.prefetchValues(requests);
+        times.getHistory().prefetchValues(rings, ranges);
     }
 }

@@ -8,10 +8,11 @@ import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RingSegments;
+import io.bullpen.runtime.over.history.RingEntries;
 import io.bullpen.runtime.over.key.KeyRecords;
 import io.bullpen.runtime.over.sum.Digits;
 import io.bullpen.runtime.over.sum.SumFormat;
@@ -39,7 +40,9 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     private final BufferPool.Borrower scratchBorrower;
 
     private final Supplier<Scratch> scratchBuffer;
-    private int rowCount;
+    private ValueBounds checkedBounds;
+private int checkedSize;
+private int rowCount;
     private boolean hasResults;
     private @Nullable Estimates estimates;
 
@@ -55,6 +58,8 @@ final Digits digits = new Digits();
         this.argument = argument;
         this.bounds = bounds;
         this.format = format;
+checkedBounds = argument.getHistory().getBounds();
+checkedSize = bounds.getMaxSize();
         records = sharesRecords ? argument.getKeys().getRecords() : ownRecords;
         digitFields = new int[format.getDigitCount()];
         Arrays.setAll(digitFields, _ -> records.allocateField());
@@ -67,6 +72,12 @@ final Digits digits = new Digits();
 
     @Override
     boolean isApplicable() {
+        ValueBounds valueBounds = argument.getHistory().getBounds();
+        if (checkedBounds.includes(valueBounds) && checkedSize == bounds.getMaxSize()) {
+            return true;
+        }
+        checkedBounds = valueBounds;
+        checkedSize = bounds.getMaxSize();
         return format.equals(SumFormat.chooseFormat(call.function(), argument, bounds.getMaxSize()));
     }
 
@@ -169,9 +180,9 @@ final Digits digits = new Digits();
 
     /** Each row displaces one value from a full ROWS frame, which is in the block or in the history. */
     private void subtractDisplacedValues(Frames frames, Scratch scratch, Digits changes) {
-        RingSegments displaced = frames.listDisplacedValues(scratch.values);
+        RingEntries displaced = frames.listDisplacedValues(scratch.values);
         int[] rows = displaced.getIndexes();
-        int count = displaced.getEntryCount();
+        int count = displaced.getCount();
         format.splitValues(scratch.values, count, scratch.digits);
         for (int digit = 0; digit < digitFields.length; digit++) {
             long[] lane = changes.getLane(digit);

@@ -24,6 +24,7 @@ public final class ArgumentValues {
     private final RowHistory history;
     private final @Nullable ValueReader reader;
     private final Supplier<ValueArray> block;
+private final Supplier<RingList> blockRings;
     private final ColumnBuffer strings;
     
     private final Vector single;
@@ -35,6 +36,7 @@ public final class ArgumentValues {
         type = argument == null ? SqlType.BIGINT : argument.type();
 
         block = keys.getBorrower().bindBuffer(ValueArray.class, ValueArray::new);
+blockRings = keys.getBorrower().bindBuffer(RingList.class, RingList::new);
         strings = new ColumnBuffer(type);
         reader = argument == null ? null : new ValueReader(argument, input, strings);
         single = new Vector(type);
@@ -65,7 +67,13 @@ public final class ArgumentValues {
         return block.get();
     }
 
+    /** Returns the ring of each run of the block. */
+    public RingList getBlockRings() {
+return blockRings.get();
+    }
+
     public void beginBlock() {
+history.loadRings(keys.getRuns(), getBlockRings());
         int rowCount = keys.getRuns().getRowCount();
         if (reader == null) {
             getBlock().reset(rowCount, false);
@@ -82,7 +90,7 @@ public final class ArgumentValues {
 
     /** Appends the block to the history, as by {@link RowHistory#appendRuns}. */
     public void finishBlock(int @Nullable [] rangeSizes) {
-        history.appendRuns(keys.getRuns(), hasValues() ? getBlock() : null, rangeSizes);
+        history.appendRuns(keys.getRuns(), getBlockRings(), hasValues() ? getBlock() : null, rangeSizes);
     }
 
     /** Returns a supplier of a vector with the values' dictionary, which is valid until the end of the block. */

@@ -30,6 +30,7 @@ public final class HistoryCodec {
     private final Supplier<Vector> selectionBuffer;
     private final Supplier<ValueArray> valueBuffer;
     private final Supplier<KeyRuns> runBuffer;
+private final Supplier<RingList> ringBuffer;
 
     /** Creates a codec that borrows its buffers from the keys of {@code argument}. */
     public HistoryCodec(ArgumentValues argument) {
@@ -40,6 +41,7 @@ public final class HistoryCodec {
         BufferPool.Borrower borrower = argument.getKeys().getBorrower();
         valueBuffer = borrower.bindBuffer(ValueArray.class, ValueArray::new);
         runBuffer = borrower.bindBuffer(KeyRuns.class, KeyRuns::new);
+ringBuffer = borrower.bindBuffer(RingList.class, RingList::new);
     }
 
     public void writeRows(ByteWriter target, KeyChanges changes) {
@@ -62,25 +64,37 @@ public final class HistoryCodec {
 
     /** Writes the chunk that starts at the index {@code first} of {@code changes}, and returns the index after it. */
     private int writeChunk(ByteWriter target, KeyChanges changes, int first) {
-        RingSegments requests = history.beginRequests(CHUNK_ROWS);
-        int rowCount = 0;
+        KeyRuns runs = runBuffer.get();
+        runs.reset(CHUNK_ROWS);
         int next = first;
-        for (; next < changes.size() && rowCount < CHUNK_ROWS; next++) {
-            int keyId = changes.keyIds()[next];
-            int size = history.getSize(keyId);
+        for (; next < changes.size() && runs.getRowCount() < CHUNK_ROWS; next++) {
+            int size = history.getSize(changes.keyIds()[next]);
             target.writeVarint(size);
-            int newRowCount = changes.countNewRows(next, size);
-            history.requestValues(keyId, newRowCount, newRowCount, rowCount, requests);
-            rowCount += newRowCount;
+            runs.addRun(changes.keyIds()[next], changes.countNewRows(next, size));
         }
         if (argument.hasValues()) {
-            ValueArray values = valueBuffer.get();
-            values.reset(rowCount, history.isWide());
-            history.loadValues(requests, values);
-            values.decodeValues(rowCount, chunkBuffer.get());
-            VectorCodec.writeRows(target, chunkBuffer.get(), rowCount);
+            loadLastValues(runs).decodeValues(runs.getRowCount(), chunkBuffer.get());
+            VectorCodec.writeRows(target, chunkBuffer.get(), runs.getRowCount());
         }
         return next;
+    }
+
+    /** Returns as many of the last values of each key of {@code runs} as its run has rows. */
+    private ValueArray loadLastValues(KeyRuns runs) {
+        RingList rings = loadRings(runs);
+        RingEntries ranges = history.beginRanges(rings);
+        for (int run = 0; run < runs.getCount(); run++) {
+            ranges.setRange(run, runs.getLength(run), runs.getLength(run), runs.getStart(run));
+        }
+        ValueArray values = valueBuffer.get();
+        values.reset(runs.getRowCount(), history.isWide());
+        history.loadValues(rings, ranges, values);
+        return values;
+    }
+
+    private RingList loadRings(KeyRuns runs) {
+        history.loadRings(runs, ringBuffer.get());
+        return ringBuffer.get();
     }
 
     private void readChunks(ByteReader source, KeyChanges changes, boolean keepsEarlierRows) {
@@ -103,7 +117,7 @@ public final class HistoryCodec {
                 boolean selectsAll = runs.getRowCount() == rowCount;
                 appendValues(runs, selectsAll ? chunkBuffer.get() : gatherSelectedRows(changes, sizes, first, next));
             } else {
-                history.appendRuns(runs, null, null);
+                history.appendRuns(runs, loadRings(runs), null, null);
             }
             for (int i = first; i < next; i++) {
                 if (changes.isSelected(i) && !(keepsEarlierRows && changes.appendedCounts()[i] == sizes[i])) {
@@ -117,7 +131,7 @@ public final class HistoryCodec {
         ValueArray values = valueBuffer.get();
         values.encodeVector(rows, runs.getRowCount());
         history.admitValues(values, runs.getRowCount(), ValueBounds.measureValues(values, runs.getRowCount(), rows.getType()));
-        history.appendRuns(runs, values, null);
+        history.appendRuns(runs, loadRings(runs), values, null);
     }
 
     /** Returns the rows of the selected keys, from the chunk of the keys {@code [first, end)}. */

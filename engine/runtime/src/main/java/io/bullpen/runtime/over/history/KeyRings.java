@@ -54,23 +54,9 @@ final class KeyRings {
         records.setField(keyId, cursorField, ((long) size << Integer.SIZE) + head);
     }
 
-    /** Moves the head past {@code rowCount} new rows, after which the ring retains {@code size} values. */
-    void advanceHead(int keyId, int rowCount, int size) {
-        int capacity = getCapacity(keyId);
-        setCursor(keyId, wrapIndex(getHead(keyId) - capacity + rowCount, capacity), size);
-    }
 
-    /** Pairs {@code count} entries, from the one that is {@code distance} before the head, with indexes from {@code index}. */
-    void addSegments(int keyId, int distance, int count, int index, RingSegments segments) {
-        int firstAddress = getFirstAddress(keyId);
-        int capacity = getCapacity(keyId);
-        int offset = wrapIndex(getHead(keyId) - distance, capacity);
-        int leadingCount = Math.min(count, capacity - offset);
-        segments.addSegment(firstAddress + offset, index, leadingCount);
-        if (count > leadingCount) {
-            segments.addSegment(firstAddress, index + leadingCount, count - leadingCount);
-        }
-    }
+
+
 
     void releaseFields() {
         records.releaseField(extentField);

@@ -6,7 +6,8 @@ import java.util.Arrays;
 
 /** One word per ring address. A word takes 32 bits for as long as all words fit them. */
 final class RingLane {
-    private static final int WIDE_WORDS_PER_CACHE_LINE = 8;
+    /** Reaches most cache lines also if ranges are short. The others are then close enough for their misses to overlap. */
+    private static final int PREFETCH_STRIDE = 2;
 
     private int[] narrowWords = {};
     private long[] wideWords = {};
@@ -52,32 +53,32 @@ final class RingLane {
     }
 
     /** Copies the word of each entry to its index in {@code target}. */
-    void loadEntries(RingSegments segments, long[] target) {
-        prefetchEntries(segments);
-        int[] addresses = segments.getAddresses();
-        int[] indexes = segments.getIndexes();
-        int entryCount = segments.getEntryCount();
+    void loadEntries(RingEntries entries, long[] target) {
+        prefetchEntries(entries, PREFETCH_STRIDE);
+        int[] addresses = entries.getAddresses();
+        int[] indexes = entries.getIndexes();
+        int entryCount = entries.getCount();
         for (int entry = 0; entry < entryCount; entry++) {
             target[indexes[entry]] = getWord(addresses[entry]);
         }
     }
 
     /** Copies the words of the entries to consecutive elements of {@code target}. */
-    void listEntries(RingSegments segments, long[] target) {
-        prefetchEntries(segments);
-        int[] addresses = segments.getAddresses();
-        int entryCount = segments.getEntryCount();
+    void listEntries(RingEntries entries, long[] target) {
+        prefetchEntries(entries, PREFETCH_STRIDE);
+        int[] addresses = entries.getAddresses();
+        int entryCount = entries.getCount();
         for (int entry = 0; entry < entryCount; entry++) {
             target[entry] = getWord(addresses[entry]);
         }
     }
 
     /** Copies the word at the index of each entry in {@code source} to its address. */
-    void storeEntries(RingSegments segments, long[] source) {
-        prefetchEntries(segments);
-        int[] addresses = segments.getAddresses();
-        int[] indexes = segments.getIndexes();
-        int entryCount = segments.getEntryCount();
+    void storeEntries(RingEntries entries, long[] source) {
+        prefetchEntries(entries, PREFETCH_STRIDE);
+        int[] addresses = entries.getAddresses();
+        int[] indexes = entries.getIndexes();
+        int entryCount = entries.getCount();
         for (int entry = 0; entry < entryCount; entry++) {
             setWord(addresses[entry], source[indexes[entry]]);
         }
@@ -87,33 +88,31 @@ final class RingLane {
 
 
 
-    /** Loads all cache lines of the entries, in loops that do nothing else. Any other loop pays several times as much. */
-    void prefetchEntries(RingSegments segments) {
-        int[] addresses = segments.getAddresses();
-        int[] starts = segments.getStarts();
+    /** Loads every {@code stride}-th entry into the cache. A loop that does anything else pays several times as much. */
+    void prefetchEntries(RingEntries entries, int stride) {
+        int[] addresses = entries.getAddresses();
         long bits = 0;
-        for (int segment = 0; segment < segments.getCount(); segment++) {
-            bits |= getStoredBits(addresses[starts[segment]]) | getStoredBits(addresses[starts[segment + 1] - 1]);
-        }
-        int entryCount = segments.getEntryCount();
-        for (int entry = 0; entry < entryCount; entry += WIDE_WORDS_PER_CACHE_LINE) {
+        for (int entry = 0; entry < entries.getCount(); entry += stride) {
             bits |= getStoredBits(addresses[entry]);
         }
         prefetchedBits = bits;
     }
 
-    /** Copies each segment to the address of {@code target} that equals its index. Both lanes have the same width. */
-    void copySegments(RingSegments segments, RingLane target) {
+    /** Loads the start of the rings of {@code list} at the first {@code count} of {@code indexes} into the cache. */
+    void prefetchRings(RingList list, int[] indexes, int count) {
         long bits = 0;
-        for (int i = 0; i < segments.getCount(); i++) {
-            bits |= getStoredBits(segments.getFirstAddress(i));
+        for (int i = 0; i < count; i++) {
+            bits |= getStoredBits(list.firstAddresses[indexes[i]]);
         }
         prefetchedBits = bits;
-        Object sourceWords = wide ? wideWords : narrowWords;
-        Object targetWords = wide ? target.wideWords : target.narrowWords;
-        int[] starts = segments.getStarts();
-        for (int i = 0; i < segments.getCount(); i++) {
-            System.arraycopy(sourceWords, segments.getFirstAddress(i), targetWords, segments.getFirstIndex(i), starts[i + 1] - starts[i]);
+    }
+
+    /** Copies {@code count} words to {@code target}, which has the same width. */
+    void copyWords(int address, RingLane target, int targetAddress, int count) {
+        if (wide) {
+            System.arraycopy(wideWords, address, target.wideWords, targetAddress, count);
+        } else {
+            System.arraycopy(narrowWords, address, target.narrowWords, targetAddress, count);
         }
     }
 

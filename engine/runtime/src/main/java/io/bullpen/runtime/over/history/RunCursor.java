@@ -6,7 +6,7 @@ import io.bullpen.runtime.over.block.ValueArray;
 /** Reads single values of one run's key by position, from the block or from the history. */
 public final class RunCursor {
     private final KeyRuns runs;
-    private final KeyRings rings;
+    private final RingList rings;
     private final boolean wide;
     private final long[] blockWords;
     private final long[] blockLeadingWords;
@@ -17,7 +17,7 @@ public final class RunCursor {
     private int capacity;
     private int head;
 
-    RunCursor(KeyRuns runs, ValueArray values, KeyRings rings, RingLane words, RingLane leadingWords) {
+    RunCursor(KeyRuns runs, ValueArray values, RingList rings, RingLane words, RingLane leadingWords) {
         this.runs = runs;
         this.rings = rings;
         this.words = words;
@@ -28,11 +28,11 @@ public final class RunCursor {
     }
 
     public void seekRun(int run) {
-        int keyId = runs.getKeyId(run);
+        
         runStart = runs.getStart(run);
-        firstAddress = rings.getFirstAddress(keyId);
-        capacity = rings.getCapacity(keyId);
-        head = rings.getHead(keyId);
+        firstAddress = rings.firstAddresses[run];
+        capacity = rings.capacities[run];
+        head = rings.heads[run];
     }
 
     public boolean isNull(int position) {
@@ -48,8 +48,15 @@ public final class RunCursor {
         return wide ? getLeadingWord(position) : getWord(position) >> 63;
     }
 
-    /** Returns an element of what would be {@link ValueArray#getLeadingWords}. */
-    public long getLeadingWord(int position) {
+    /** Overwrites a value of {@code target}, which is wide exactly if the history is. */
+    public void copyValue(int position, ValueArray target, int index) {
+        target.getWords()[index] = getWord(position);
+        if (wide) {
+            target.getLeadingWords()[index] = getLeadingWord(position);
+        }
+    }
+
+    private long getLeadingWord(int position) {
         return position >= runStart ? blockLeadingWords[position] : leadingWords.getWord(getAddress(position));
     }
 

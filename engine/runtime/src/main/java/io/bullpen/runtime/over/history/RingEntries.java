@@ -1,0 +1,90 @@
+package io.bullpen.runtime.over.history;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/**
+ * One range of each ring of a {@link RingList}, as an <em>entry</em> per word that pairs its address with an array index.
+ * Rings are rarely in the cache, and most ranges have an unpredictable length of a few words. Entries let a lane access them
+ * in one short loop, in which no branch is mispredicted and the cache misses overlap.
+ */
+public final class RingEntries {
+    /** Advances both halves of a <em>pair</em>, which is an index above an address. */
+    private static final long PAIR_STEP = (1L << Integer.SIZE) + 1;
+
+    private int[] distances = {};
+    private int[] lengths = {};
+    private int[] firstIndexes = {};
+    /** How the pair of each entry differs from the successor of the previous pair. It is all zeros between calls. */
+    private long[] jumps = {};
+
+    private int[] addresses = {};
+    private int[] indexes = {};
+    private int count;
+
+    public int getCount() {
+        return count;
+    }
+
+    public int[] getIndexes() {
+        return indexes;
+    }
+
+    /** Selects {@code length} values of a ring, from the one at {@code distance} before its head, for the indexes from {@code firstIndex}. */
+    public void setRange(int ring, int distance, int length, int firstIndex) {
+        distances[ring] = distance;
+        lengths[ring] = length;
+        firstIndexes[ring] = firstIndex;
+    }
+
+    int[] getAddresses() {
+        return addresses;
+    }
+
+    void reserveRanges(int ringCount) {
+        distances = IntArrays.grow(distances, ringCount, 0);
+        lengths = IntArrays.grow(lengths, ringCount, 0);
+        firstIndexes = IntArrays.grow(firstIndexes, ringCount, 0);
+    }
+
+    /** Lists the entries, once a range has been set for each of {@code rings}. */
+    void expandRanges(RingList rings) {
+        count = sumLengths(rings.count);
+        jumps = LongArrays.grow(jumps, count + 1, 0);
+        addresses = IntArrays.grow(addresses, count, 0);
+        indexes = IntArrays.grow(indexes, count, 0);
+        computeJumps(rings);
+        long pair = -PAIR_STEP;
+        for (int entry = 0; entry < count; entry++) {
+            pair += jumps[entry] + PAIR_STEP;
+            jumps[entry] = 0;
+            addresses[entry] = (int) pair;
+            indexes[entry] = (int) (pair >> Integer.SIZE);
+        }
+        jumps[count] = 0;
+    }
+
+    private int sumLengths(int ringCount) {
+        int sum = 0;
+        for (int ring = 0; ring < ringCount; ring++) {
+            sum += lengths[ring];
+        }
+        return sum;
+    }
+
+    /** A range jumps to its start, and back by the capacity where it wraps. One that does not wrap does that at its end. */
+    private void computeJumps(RingList rings) {
+        long nextPair = 0;
+        int entry = 0;
+        for (int ring = 0; ring < rings.count; ring++) {
+            int capacity = rings.capacities[ring];
+            int offset = KeyRings.wrapIndex(rings.heads[ring] - distances[ring], capacity);
+            int length = lengths[ring];
+            long pair = ((long) firstIndexes[ring] << Integer.SIZE) + rings.firstAddresses[ring] + offset;
+            jumps[entry] += pair - nextPair;
+            jumps[entry + Math.min(length, capacity - offset)] -= capacity;
+            nextPair = pair + length * PAIR_STEP - capacity;
+            entry += length;
+        }
+    }
+}
