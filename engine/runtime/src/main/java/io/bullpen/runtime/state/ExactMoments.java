@@ -9,6 +9,9 @@ import io.bullpen.plan.expression.AggregateFunction;
 
 /** The count, exact sum and exact sum of squares of numbers of one type, from which their variance follows. */
 public final class ExactMoments {
+    /** The largest power of ten that is a double has this exponent. */
+    private static final int MAX_EXACT_EXPONENT = 22;
+
     private final ExactSum sum = new ExactSum();
     private final ExactSum squares = new ExactSum();
     private long count;
@@ -76,9 +79,7 @@ public final class ExactMoments {
         scratch.clear();
         scratch.addMultiple(squares, count, 0);
         scratch.subtractSquare(sum);
-        double numerator = scale == 0
-                ? scratch.roundToDouble()
-                : scratch.toBigDecimal().scaleByPowerOfTen(-2 * scale).doubleValue();
+        double numerator = scale == 0 ? scratch.roundToDouble() : divideByPowerOfTen(scratch, 2 * scale);
         if (Double.isInfinite(numerator)) {
             target.setMark(row, Vector.toMark(EvaluationError.OVERFLOW));
         } else {
@@ -101,5 +102,22 @@ public final class ExactMoments {
 
     public long getRetainedBytes() {
         return Long.BYTES + sum.getRetainedBytes() + squares.getRetainedBytes();
+    }
+
+    /** Returns the double nearest to {@code integer / 10^exponent}. Only a quotient near a tie needs a BigDecimal. */
+    private static double divideByPowerOfTen(ExactSum integer, int exponent) {
+        if (exponent <= MAX_EXACT_EXPONENT) {
+            double divisor = Math.pow(10, exponent);
+            double high = integer.roundToDouble();
+            integer.subtract(high);
+            double quotient = high / divisor;
+            double correction = (Math.fma(-quotient, divisor, high) + integer.roundToDouble()) / divisor;
+            double margin = quotient * 0x1p-90;
+            if (quotient + (correction - margin) == quotient + (correction + margin)) {
+                return quotient + correction;
+            }
+            integer.add(high);
+        }
+        return integer.toBigDecimal().scaleByPowerOfTen(-exponent).doubleValue();
     }
 }

@@ -46,7 +46,10 @@ public record ValueBounds(int wordBits, int highWordBits, int minExponent, int m
     }
 
     public boolean includes(ValueBounds other) {
-        return wordBits >= other.wordBits && highWordBits >= other.highWordBits && minExponent <= other.minExponent && maxExponent >= other.maxExponent;
+        return wordBits >= other.wordBits
+                && highWordBits >= other.highWordBits
+                && minExponent <= other.minExponent
+                && maxExponent >= other.maxExponent;
     }
 
     private static int countMagnitudeBits(long[] words, int count) {

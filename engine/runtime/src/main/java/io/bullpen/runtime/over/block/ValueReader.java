@@ -23,7 +23,8 @@ public final class ValueReader {
         this.input = input;
         this.strings = strings;
         column = input.bind(expression);
-        originValues = input.shareInOrigin(List.of(OriginValues.class, expression), scope -> bindValues(scope, expression));
+        originValues =
+                input.shareInOrigin(List.of(OriginValues.class, expression), scope -> bindValues(scope, expression));
     }
 
     /** Replaces the values of {@code target} by those of the block. Returns the bounds of a superset, if they are known. */

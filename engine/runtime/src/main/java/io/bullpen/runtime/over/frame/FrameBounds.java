@@ -69,8 +69,8 @@ public final class FrameBounds {
         Frames frames = resetFrames();
         int[] previousSizes = frames.getPreviousSizes();
         if (!unbounded) {
-computePreviousSizes(runs, previousSizes);
-}
+            computePreviousSizes(runs, previousSizes);
+        }
         return frames;
     }
 

@@ -21,7 +21,7 @@ public final class Frames {
     private final KeyRuns selectedRuns = new KeyRuns();
     private final ValueArray selectedValues = new ValueArray();
     private final RingList selectedRings = new RingList();
-private final ValueArray loadedValues = new ValueArray();
+    private final ValueArray loadedValues = new ValueArray();
     private int[] selectedRangeSizes = {};
     private int[] previousSizes = {};
     private int[] sizes = {};
@@ -29,7 +29,7 @@ private final ValueArray loadedValues = new ValueArray();
     private KeyRuns runs = selectedRuns;
     private ValueArray values = selectedValues;
     private RingList rings = selectedRings;
-private int rowLimit;
+    private int rowLimit;
     private int @Nullable [] rangeSizes;
 
     public KeyRuns getRuns() {
@@ -99,7 +99,7 @@ private int rowLimit;
     public RingEntries listDisplacedValues(ValueArray target) {
         RingEntries ranges = selectPrecedingValues(rowLimit);
         target.reset(runs.getRowCount(), values.isWide());
-getHistory().listValues(rings, ranges, target);
+        getHistory().listValues(rings, ranges, target);
         return ranges;
     }
 
@@ -163,7 +163,7 @@ getHistory().listValues(rings, ranges, target);
         rangeSizes = blockRangeSizes;
         runs = blockArgument.getKeys().getRuns();
         rings = blockArgument.getBlockRings();
-values = blockArgument.getBlock();
+        values = blockArgument.getBlock();
         previousSizes = IntArrays.grow(previousSizes, runs.getCount(), 0);
     }
 
@@ -185,9 +185,9 @@ values = blockArgument.getBlock();
         }
         runs = selectedRuns;
         rings = selectedRings;
-getHistory().loadRings(runs, rings);
-values = selectedValues;
-rangeSizes = rangeSizes != null ? selectedRangeSizes : null;
+        getHistory().loadRings(runs, rings);
+        values = selectedValues;
+        rangeSizes = rangeSizes != null ? selectedRangeSizes : null;
     }
 
     private RowHistory getHistory() {

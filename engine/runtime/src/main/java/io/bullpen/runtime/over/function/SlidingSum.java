@@ -41,14 +41,14 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
 
     private final Supplier<Scratch> scratchBuffer;
     private ValueBounds checkedBounds;
-private int checkedSize;
-private int rowCount;
+    private int checkedSize;
+    private int rowCount;
     private boolean hasResults;
     private @Nullable Estimates estimates;
 
     private static final class Scratch {
         final ValueArray values = new ValueArray();
-final Digits digits = new Digits();
+        final Digits digits = new Digits();
         int[] leavingEnds = {};
     }
 
@@ -58,8 +58,8 @@ final Digits digits = new Digits();
         this.argument = argument;
         this.bounds = bounds;
         this.format = format;
-checkedBounds = argument.getHistory().getBounds();
-checkedSize = bounds.getMaxSize();
+        checkedBounds = argument.getHistory().getBounds();
+        checkedSize = bounds.getMaxSize();
         records = sharesRecords ? argument.getKeys().getRecords() : ownRecords;
         digitFields = new int[format.getDigitCount()];
         Arrays.setAll(digitFields, _ -> records.allocateField());

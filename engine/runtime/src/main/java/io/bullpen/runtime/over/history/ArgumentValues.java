@@ -24,9 +24,9 @@ public final class ArgumentValues {
     private final RowHistory history;
     private final @Nullable ValueReader reader;
     private final Supplier<ValueArray> block;
-private final Supplier<RingList> blockRings;
+    private final Supplier<RingList> blockRings;
     private final ColumnBuffer strings;
-    
+
     private final Vector single;
 
     /** Creates the values of {@code argument}, which is null for {@code COUNT(*)}. */
@@ -36,7 +36,7 @@ private final Supplier<RingList> blockRings;
         type = argument == null ? SqlType.BIGINT : argument.type();
 
         block = keys.getBorrower().bindBuffer(ValueArray.class, ValueArray::new);
-blockRings = keys.getBorrower().bindBuffer(RingList.class, RingList::new);
+        blockRings = keys.getBorrower().bindBuffer(RingList.class, RingList::new);
         strings = new ColumnBuffer(type);
         reader = argument == null ? null : new ValueReader(argument, input, strings);
         single = new Vector(type);
@@ -61,19 +61,17 @@ blockRings = keys.getBorrower().bindBuffer(RingList.class, RingList::new);
         return reader != null;
     }
 
-
-
     public ValueArray getBlock() {
         return block.get();
     }
 
     /** Returns the ring of each run of the block. */
     public RingList getBlockRings() {
-return blockRings.get();
+        return blockRings.get();
     }
 
     public void beginBlock() {
-history.loadRings(keys.getRuns(), getBlockRings());
+        history.loadRings(keys.getRuns(), getBlockRings());
         int rowCount = keys.getRuns().getRowCount();
         if (reader == null) {
             getBlock().reset(rowCount, false);
@@ -129,8 +127,6 @@ history.loadRings(keys.getRuns(), getBlockRings());
     public long getRetainedBytes() {
         return history.getRetainedBytes() + strings.getRetainedBytes();
     }
-
-
 
     private StringDictionary getDictionary() {
         return strings.read().getDictionary();

@@ -30,7 +30,7 @@ public final class HistoryCodec {
     private final Supplier<Vector> selectionBuffer;
     private final Supplier<ValueArray> valueBuffer;
     private final Supplier<KeyRuns> runBuffer;
-private final Supplier<RingList> ringBuffer;
+    private final Supplier<RingList> ringBuffer;
 
     /** Creates a codec that borrows its buffers from the keys of {@code argument}. */
     public HistoryCodec(ArgumentValues argument) {
@@ -41,7 +41,7 @@ private final Supplier<RingList> ringBuffer;
         BufferPool.Borrower borrower = argument.getKeys().getBorrower();
         valueBuffer = borrower.bindBuffer(ValueArray.class, ValueArray::new);
         runBuffer = borrower.bindBuffer(KeyRuns.class, KeyRuns::new);
-ringBuffer = borrower.bindBuffer(RingList.class, RingList::new);
+        ringBuffer = borrower.bindBuffer(RingList.class, RingList::new);
     }
 
     public void writeRows(ByteWriter target, KeyChanges changes) {
@@ -130,7 +130,8 @@ ringBuffer = borrower.bindBuffer(RingList.class, RingList::new);
     private void appendValues(KeyRuns runs, Vector rows) {
         ValueArray values = valueBuffer.get();
         values.encodeVector(rows, runs.getRowCount());
-        history.admitValues(values, runs.getRowCount(), ValueBounds.measureValues(values, runs.getRowCount(), rows.getType()));
+        history.admitValues(
+                values, runs.getRowCount(), ValueBounds.measureValues(values, runs.getRowCount(), rows.getType()));
         history.appendRuns(runs, loadRings(runs), values, null);
     }
 

@@ -54,10 +54,6 @@ final class KeyRings {
         records.setField(keyId, cursorField, ((long) size << Integer.SIZE) + head);
     }
 
-
-
-
-
     void releaseFields() {
         records.releaseField(extentField);
         records.releaseField(cursorField);

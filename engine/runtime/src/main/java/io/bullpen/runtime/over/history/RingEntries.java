@@ -72,7 +72,7 @@ public final class RingEntries {
         return sum;
     }
 
-    /** A range jumps to its start, and back by the capacity where it wraps. One that does not wrap does that at its end. */
+    /** A range jumps to its start, and back where it wraps. If it is empty or does not wrap, the next one overwrites that. */
     private void computeJumps(RingList rings) {
         long nextPair = 0;
         int entry = 0;
@@ -81,9 +81,11 @@ public final class RingEntries {
             int offset = KeyRings.wrapIndex(rings.heads[ring] - distances[ring], capacity);
             int length = lengths[ring];
             long pair = ((long) firstIndexes[ring] << Integer.SIZE) + rings.firstAddresses[ring] + offset;
-            jumps[entry] += pair - nextPair;
-            jumps[entry + Math.min(length, capacity - offset)] -= capacity;
-            nextPair = pair + length * PAIR_STEP - capacity;
+            int leadingCount = Math.min(length, capacity - offset);
+            jumps[entry] = pair - nextPair;
+            jumps[entry + leadingCount] = -capacity;
+            long endPair = pair + length * PAIR_STEP - (capacity & ((leadingCount - length) >> 31));
+            nextPair ^= (nextPair ^ endPair) & (-length >> 31);
             entry += length;
         }
     }

@@ -36,8 +36,6 @@ final class RingLane {
         return narrowWords.length + wideWords.length;
     }
 
-
-
     /** Prepares the lane to store {@link ValueArray#NULL_WORD}, and words whose absolute values have {@code magnitudeBits}. */
     void reserveBits(int magnitudeBits) {
         if (!wide && magnitudeBits >= Integer.SIZE) {
@@ -84,10 +82,6 @@ final class RingLane {
         }
     }
 
-
-
-
-
     /** Loads every {@code stride}-th entry into the cache. A loop that does anything else pays several times as much. */
     void prefetchEntries(RingEntries entries, int stride) {
         int[] addresses = entries.getAddresses();
@@ -120,25 +114,17 @@ final class RingLane {
         return (long) narrowWords.length * Integer.BYTES + (long) wideWords.length * Long.BYTES;
     }
 
-
-
-
-
-
-
     private long getStoredBits(int address) {
-return wide ? wideWords[address] : narrowWords[address];
-}
+        return wide ? wideWords[address] : narrowWords[address];
+    }
 
-private void setWord(int address, long word) {
+    private void setWord(int address, long word) {
         if (wide) {
             wideWords[address] = word;
         } else {
             narrowWords[address] = narrowWord(word);
         }
     }
-
-
 
     /** Copies the sign bit, so that {@link ValueArray#NULL_WORD} becomes {@link Integer#MIN_VALUE}. */
     private static int narrowWord(long word) {

@@ -78,7 +78,8 @@ final class RingStore {
         // An address per key amortizes these loops also if most keys have no rows.
         long spareCount = Math.clamp(MAX_DOUBLED_LENGTH, requiredCount / 2, requiredCount) + keyCount;
         int length = Math.toIntExact(requiredCount + spareCount);
-        RingLane[] newLanes = Arrays.stream(lanes).map(lane -> lane.createEmptyCopy(length)).toArray(RingLane[]::new);
+        RingLane[] newLanes =
+                Arrays.stream(lanes).map(lane -> lane.createEmptyCopy(length)).toArray(RingLane[]::new);
         usedAddressCount = 0;
         for (int keyId = 0; keyId < keyCount; keyId++) {
             moveRing(keyId, chooseCompactCapacity(keyId), newLanes);
@@ -97,7 +98,11 @@ final class RingStore {
         int remainingCount = size - wrappedCount;
         for (int i = 0; i < lanes.length; i++) {
             lanes[i].copyWords(rings.getAddress(keyId, size), targetLanes[i], usedAddressCount, wrappedCount);
-            lanes[i].copyWords(rings.getAddress(keyId, remainingCount), targetLanes[i], usedAddressCount + wrappedCount, remainingCount);
+            lanes[i].copyWords(
+                    rings.getAddress(keyId, remainingCount),
+                    targetLanes[i],
+                    usedAddressCount + wrappedCount,
+                    remainingCount);
         }
         rings.setExtent(keyId, usedAddressCount, capacity);
         rings.setCursor(keyId, KeyRings.wrapIndex(size - capacity, capacity), size);

@@ -168,7 +168,8 @@ public final class RowHistory {
         for (int run = 0; run < runs.getCount(); run++) {
             int count = Math.min(runs.getLength(run), sizes[run]);
             int capacity = list.capacities[run];
-            rings.setCursor(runs.getKeyId(run), KeyRings.wrapIndex(list.heads[run] - capacity + count, capacity), sizes[run]);
+            rings.setCursor(
+                    runs.getKeyId(run), KeyRings.wrapIndex(list.heads[run] - capacity + count, capacity), sizes[run]);
             ranges.setRange(run, 0, count, runs.getEnd(run) - count);
         }
         return ranges;

@@ -28,7 +28,7 @@ public final class RunCursor {
     }
 
     public void seekRun(int run) {
-        
+
         runStart = runs.getStart(run);
         firstAddress = rings.firstAddresses[run];
         capacity = rings.capacities[run];

@@ -23,6 +23,4 @@ record CountFormat() implements SumFormat {
     public void writeResults(Digits sums, int count, Vector target) {
         System.arraycopy(sums.getLane(0), 0, target.getWords(), 0, count);
     }
-
-
 }

@@ -72,7 +72,7 @@ record DoubleFormat(int countBits, int upperExponent, int lowerExponent, boolean
         long[] words = target.getWords();
         for (int row = 0; row < count; row++) {
             double sum = (double) upper[row] * upperUnit + (double) (lower[row] >> countBits) * lowerUnit;
-            
+
             words[row] = Double.doubleToRawLongBits(average ? sum / Counts.getCount(lower[row], countBits) : sum);
         }
         Counts.markEmptySums(lower, countBits, count, target);

@@ -44,8 +44,6 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
         return Long.SIZE - 1 - 2 * countBits;
     }
 
-
-
     int getDigitCount();
 
     /** Replaces the numbers of {@code target} by the first {@code count} of {@code values}. */

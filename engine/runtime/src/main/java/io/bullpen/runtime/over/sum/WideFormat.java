@@ -70,13 +70,13 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
             return null;
         }
         double unit = Math.pow(10, -scale);
-double[] values = buffer.reserveValues(count);
+        double[] values = buffer.reserveValues(count);
         for (int row = 0; row < count; row++) {
             // Rounding the carry keeps the two terms from cancelling each other.
             long lowerSum = lower[row] >> countBits;
             long carry = (lowerSum + (1L << (lowerBits - 1))) >> lowerBits;
             double sum = (double) (upper[row] + carry) * radix + (double) (lowerSum - (carry << lowerBits));
-values[row] = sum * unit * Counts.getResultFactor(Counts.getCount(lower[row], countBits), average);
+            values[row] = sum * unit * Counts.getResultFactor(Counts.getCount(lower[row], countBits), average);
         }
         return Counts.describeEstimates(values, type, average);
     }

@@ -14,7 +14,6 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     private static final double TIE_FACTOR = 1 + 0x1p-50;
     /** Below this, {@link #TIE_FACTOR} moves no other quotient to or across a tie. */
     private static final double MAX_DIVIDEND = 0x1p48;
-    
 
     @Override
     public int getDigitCount() {
@@ -49,20 +48,14 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     public Estimates estimateResults(Digits sums, int count, SqlType type, EstimateBuffer buffer) {
         long[] digits = sums.getLane(0);
         double unit = Math.pow(10, -scale);
-double[] values = buffer.reserveValues(count);
+        double[] values = buffer.reserveValues(count);
         for (int row = 0; row < count; row++) {
-            values[row] = (double) (digits[row] >> countBits) * unit * Counts.getResultFactor(Counts.getCount(digits[row], countBits), average);
+            values[row] = (double) (digits[row] >> countBits)
+                    * unit
+                    * Counts.getResultFactor(Counts.getCount(digits[row], countBits), average);
         }
         return Counts.describeEstimates(values, type, average);
     }
-
-
-
-
-
-
-
-
 
     private void writeAverages(long[] digits, int count, Vector target) {
         double multiplier = (double) Decimals.getPowerOfTen(target.getType().scale() - scale);
@@ -80,8 +73,11 @@ double[] values = buffer.reserveValues(count);
     /** Rounds half up. The quotient of a sum without values is unspecified. */
     private void divideAsDoubles(long[] digits, double multiplier, int count, long[] quotients) {
         for (int row = 0; row < count; row++) {
-            double quotient = (double) (digits[row] >> countBits) * multiplier * Counts.getReciprocal(Counts.getCount(digits[row], countBits));
-            quotients[row] = Double.doubleToRawLongBits(quotient + DoubleFormat.ROUNDING_BIAS) - Double.doubleToRawLongBits(DoubleFormat.ROUNDING_BIAS);
+            double quotient = (double) (digits[row] >> countBits)
+                    * multiplier
+                    * Counts.getReciprocal(Counts.getCount(digits[row], countBits));
+            quotients[row] = Double.doubleToRawLongBits(quotient + DoubleFormat.ROUNDING_BIAS)
+                    - Double.doubleToRawLongBits(DoubleFormat.ROUNDING_BIAS);
         }
     }
 }
