@@ -26,8 +26,10 @@ acquire_lock() {
 }
 
 # Installs the conda-forge package $2 as $CACHE_DIRECTORY/$1 unless it is there. $3 is what to install otherwise.
+# Further arguments are packages to install with it.
 install_package() (
     local prefix=$CACHE_DIRECTORY/$1 package=$2 description=$3 installer
+    shift 3
     [[ ! -f $prefix/complete ]] || exit 0
     installer=$(command -v micromamba || command -v conda) ||
         exit_with_error "install $description, or install micromamba so that it can be downloaded"
@@ -36,7 +38,7 @@ install_package() (
 
     echo "bullpen: installing $package from conda-forge into $prefix" >&2
     rm -rf "$prefix"
-    "$installer" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$package" \
+    "$installer" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$package" "$@" \
         >&2 </dev/null || exit_with_error "could not download $package; install $description"
     touch "$prefix/complete"
 )

@@ -53,6 +53,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -15,8 +15,12 @@ public final class Utf8 {
     private Utf8() {}
 
     /** Returns the start of the text in {@code [start, end)} in double quotes, for a message. */
-    static String quoteExcerpt(byte[] source, int start, int end) {
-        return '"' + new ByteSlice(source, start, Math.min(end - start, MAX_EXCERPT_BYTES)).decodeUtf8() + '"';
+    public static String quoteExcerpt(byte[] source, int start, int end) {
+        return '"'
+                + new ByteSlice(source, start, Math.min(end - start, MAX_EXCERPT_BYTES))
+                        .decodeUtf8()
+                        .replaceAll("\\p{Cntrl}", "?")
+                + '"';
     }
 
     /** Returns {@code name} with its ASCII letters in lower case. */

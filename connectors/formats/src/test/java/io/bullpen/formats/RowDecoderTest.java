@@ -97,6 +97,7 @@ class RowDecoderTest {
         List<Column> columns = List.of(new Column("t", SqlType.ofTimestamp(6), false));
         DecoderComparison json = new DecoderComparison(RandomRows.createTable(columns, DataFormat.JSON, null));
         assertThat(json.compareDecoders("{\"t\":1799379600}")).contains("\"t\"", "1799379600", "'timestamp-unit'");
+        assertThat(json.compareDecoders("{\"t\":NaN}")).endsWith("expected a value, found \"NaN}\"");
         assertThat(json.compareDecoders("{}")).contains("NOT NULL");
         assertThat(json.compareDecoders("{\"t\" 1}")).contains("byte 5", "':'");
         assertThat(json.compareDecoders("{\"x\":".repeat(100_000))).contains("1000 levels");

@@ -1,5 +1,8 @@
 package io.bullpen.generator;
 
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -7,6 +10,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.RecordValues;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.formats.RecordFormat;
 import io.bullpen.formats.RowDecoder;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.generator.options.Destination;
@@ -14,12 +18,21 @@ import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,15 +48,19 @@ final class FormatsBenchmark {
 
     private FormatsBenchmark() {}
 
-    /** Takes the name of a {@link DataFormat}. */
+    /** Takes the name of a {@link DataFormat}. A second argument nests that many JSON trades in each record, up to 256. */
     public static void main(String[] arguments) {
         DataFormat format = DataFormat.valueOf(arguments[0]);
-        List<RecordValues> trades = createTrades(format);
+        int batchSize = arguments.length > 1 ? Integer.parseInt(arguments[1]) : 0;
+        List<RecordValues> trades = createTrades(format).stream()
+                .map(values -> batchSize == 0 ? values : nestTrades(values, batchSize))
+                .toList();
+        StreamTable table = createTable(format, batchSize);
         Vector[] vectors =
-                TradeModel.COLUMNS.stream().map(Column::type).map(Vector::new).toArray(Vector[]::new);
+                table.columns().stream().map(Column::type).map(Vector::new).toArray(Vector[]::new);
         Arrays.stream(vectors).forEach(vector -> vector.reset(ROW_COUNT));
-        RowDecoder decoder = RecordingAppender.createDecoder(format);
-        printTime(format + " decode", () -> {
+        RowDecoder decoder = RowDecoder.create(table, SchemaHistory.ofSchema(0, createSchema(format)));
+        printTime(String.join(" ", arguments) + " decode", () -> {
             for (int i = 0; i < trades.size(); i++) {
                 decoder.decodeRows(trades.get(i), vectors, i * RecordValues.CAPACITY);
                 if (decoder.getProblem(0) != null) {
@@ -61,6 +78,63 @@ final class FormatsBenchmark {
             target.setLength(0);
             encoder.encodeRows(keys, results, rows, ROW_COUNT, target);
         });
+    }
+
+    private static StreamTable createTable(DataFormat format, int batchSize) {
+        List<PathStep> data = List.of(new PathStep.Member("data", true), new PathStep.EachElement());
+        List<Column> columns = new ArrayList<>(TradeModel.COLUMNS);
+        List<ColumnSource> sources = new ArrayList<>();
+        for (Column column : columns) {
+            sources.add(new ColumnSource.Field(
+                    Stream.concat(data.stream().limit(batchSize), Stream.of(new PathStep.Member(column.name(), false)))
+                            .toList()));
+        }
+        if (batchSize > 1) {
+            columns.add(new Column("length", SqlType.INT, true));
+            sources.add(new ColumnSource.ArrayLength(data.subList(0, 1)));
+        }
+        return new StreamTable("trades", columns, 6, 0, "trades", format, null, null, null, new TreeMap<>(), sources);
+    }
+
+    /** Returns the schema with which the generator writes trades. */
+    private static SchemaHistory.WriterSchema createSchema(DataFormat format) {
+        if (format == DataFormat.AVRO_CONFLUENT) {
+            return new SchemaHistory.WriterSchema(
+                    "AVRO", RecordFormat.of(format).formatResultSchema("Trade", TradeModel.COLUMNS));
+        }
+        FileDescriptorSet.Builder files = FileDescriptorSet.newBuilder();
+        DescriptorProto.Builder message =
+                files.addFileBuilder().addMessageTypeBuilder().setName("Trade");
+        for (Column column : TradeModel.COLUMNS) {
+            FieldDescriptorProto.Builder field =
+                    message.addFieldBuilder().setName(column.name()).setNumber(message.getFieldCount());
+            switch (column.type().kind()) {
+                case BIGINT -> field.setType(FieldDescriptorProto.Type.TYPE_SINT64);
+                case TIMESTAMP ->
+                    field.setType(FieldDescriptorProto.Type.TYPE_MESSAGE).setTypeName(".google.protobuf.Timestamp");
+                default -> field.setType(FieldDescriptorProto.Type.TYPE_STRING);
+            }
+        }
+        return new SchemaHistory.WriterSchema(
+                "PROTOBUF", Base64.getEncoder().encodeToString(files.build().toByteArray()));
+    }
+
+    /** Puts one trade in the object {@code data}, or several in the array {@code data}. */
+    private static RecordValues nestTrades(RecordValues trades, int batchSize) {
+        List<String> messages = IntStream.range(0, trades.getCount())
+                .mapToObj(i -> new ByteSlice(trades.getArray(), trades.getOffset(i), trades.getLength(i)).decodeUtf8())
+                .gather(Gatherers.windowFixed(batchSize))
+                .map(batch ->
+                        "{\"data\":" + (batchSize == 1 ? batch.getFirst() : "[" + String.join(",", batch) + "]") + "}")
+                .toList();
+        RecordValues nested = new RecordValues();
+        nested.reset(String.join("", messages).getBytes(StandardCharsets.US_ASCII));
+        int offset = 0;
+        for (String message : messages) {
+            nested.addValue(offset, message.length());
+            offset += message.length();
+        }
+        return nested;
     }
 
     private static List<RecordValues> createTrades(DataFormat format) {

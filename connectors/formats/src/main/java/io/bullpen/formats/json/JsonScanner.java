@@ -14,6 +14,7 @@ import java.util.HexFormat;
 final class JsonScanner {
     private static final int MAX_DEPTH = 1000;
     private static final int MAX_NAME_LENGTH = 50_000;
+    private static final int MAX_EXCERPT_BYTES = 12;
     private static final int END_OF_RECORD = -1;
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
@@ -305,6 +306,9 @@ final class JsonScanner {
     }
 
     private InvalidRecordException createSyntaxError(String expected) {
-        return new InvalidRecordException("invalid JSON at byte " + (index - recordStart) + ": expected " + expected);
+        String actual =
+                index < end ? Utf8.quoteExcerpt(source, index, Math.min(end, index + MAX_EXCERPT_BYTES)) : "the end";
+        return new InvalidRecordException(
+                "invalid JSON at byte %d: expected %s, found %s".formatted(index - recordStart, expected, actual));
     }
 }
