@@ -1,11 +1,16 @@
 package io.bullpen.generator;
 
+import java.time.Duration;
+import io.bullpen.generator.options.FeedOptions;
+import java.util.function.LongBinaryOperator;
+import java.util.Optional;
+import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.generator.options.ColumnModel;
 import java.util.SplittableRandom;
 
-/** Fills one column with values that are a function of the seed and the event's ID. */
+/** Fills one column with values that are a function of the seed and the event's ID and time. */
 final class ColumnSampler {
     private final ColumnModel model;
     private final Vector values;
@@ -19,7 +24,11 @@ final class ColumnSampler {
     /** That function's value at the end of the range, before normalization. */
     private final double totalWeight;
 
-    ColumnSampler(ColumnModel model, Vector values, SplittableRandom seeds) {
+    /** How often a random value exchanges its frequency with the lowest one, or 0 for never. */
+    private final long hotIntervalNanos;
+
+    ColumnSampler(ColumnModel model, Vector values, SplittableRandom seeds, Duration hotInterval) {
+        hotIntervalNanos = hotInterval.toNanos();
         this.model = model;
         this.values = values;
         valueSeed = seeds.nextLong();
@@ -37,6 +46,29 @@ final class ColumnSampler {
         }
     }
 
+    /** Returns the sampler of the column at {@code index} of a feed. */
+    static ColumnSampler createForColumn(FeedOptions options, int index, Vector values) {
+        SplittableRandom seeds = new SplittableRandom(options.seed());
+        // Each earlier column has drawn two seeds.
+        for (int skipped = 0; skipped < 2 * index; skipped++) {
+            seeds.nextLong();
+        }
+        ColumnModel model = options.columns().get(index);
+        boolean isKey = options.findKeyColumn().equals(Optional.of(model));
+        return new ColumnSampler(model, values, seeds, isKey ? options.symbols().hotInterval() : Duration.ZERO);
+    }
+
+    /** Returns the partition of an event by its ID and time, if this is the key column. Any thread may call the function. */
+    LongBinaryOperator createPartitioner(SourcePartitioning partitioning) {
+        long firstWord = (long) Math.floor(model.min());
+        int[] partitions = new int[(int) (Math.floor(model.max()) - Math.floor(model.min())) + 1];
+        for (int index = 0; index < partitions.length; index++) {
+            values.fillRows(1, firstWord + index);
+            partitions[index] = partitioning.computePartition(values, 0);
+        }
+        return (eventId, timeNanos) -> partitions[(int) (drawWord(eventId, timeNanos) - firstWord)];
+    }
+
     void fillRows(TradeList events, int first, int rowCount) {
         values.reset(rowCount);
         for (int row = 0; row < rowCount; row++) {
@@ -48,9 +80,20 @@ final class ColumnSampler {
             values.getWords()[row] = switch (values.getType().kind()) {
                 case TIMESTAMP -> events.getTimeNanos(first + row);
                 case DOUBLE -> Double.doubleToLongBits(drawNumber(eventId));
-                default -> (long) Math.floor(drawNumber(eventId) * unitsPerOne);
+                default -> drawWord(eventId, events.getTimeNanos(first + row));
             };
         }
+    }
+
+    private long drawWord(long eventId, long timeNanos) {
+        long word = (long) Math.floor(drawNumber(eventId) * unitsPerOne);
+        if (hotIntervalNanos == 0) {
+            return word;
+        }
+        double fraction = RandomStreams.drawFraction(~valueSeed, Math.floorDiv(timeNanos, hotIntervalNanos));
+        long firstWord = (long) Math.floor(model.min());
+        long hotWord = (long) Math.floor(model.min() + fraction * (model.max() - model.min()));
+        return word == firstWord || word == hotWord ? firstWord + hotWord - word : word;
     }
 
     /** Inverts the cumulative distribution function. */

@@ -63,9 +63,9 @@ final class Market {
             int symbol = tickSymbols[i];
             double factor = priceFactors[symbol] * (1 + model.volatility() * random.nextGaussian());
             priceFactors[symbol] = Math.clamp(factor, minFactor, model.maxFactor());
-            int partition = sampler.drawPartition(tradeId, symbol);
+            long elapsedNanos = tick * TICK_NANOS + i * MICROS_PER_TICK / tradeCount * NANOS_PER_MICRO;
+            int partition = sampler.drawPartition(tradeId, startNanos + elapsedNanos, symbol);
             if (ownedPartitions[partition]) {
-                long elapsedNanos = tick * TICK_NANOS + i * MICROS_PER_TICK / tradeCount * NANOS_PER_MICRO;
                 long unscaledPrice = Math.round(unscaledStartPrices[symbol] * priceFactors[symbol]);
                 queue.getBucket((elapsedNanos + sampler.drawDelayNanos(tradeId)) / TICK_NANOS)
                         .addTrade(tradeId, startNanos + elapsedNanos, unscaledPrice, symbol, partition);

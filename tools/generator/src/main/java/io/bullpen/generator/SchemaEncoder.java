@@ -3,7 +3,6 @@ package io.bullpen.generator;
 import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.FeedOptions;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** Encodes rows of any schema, without a record key. It uses only the ID, time and partition of each trade. */
@@ -14,9 +13,9 @@ final class SchemaEncoder extends FeedEncoder {
         super(
                 options.destination().format(),
                 options.columns().stream().map(ColumnModel::column).toList());
-        SplittableRandom seeds = new SplittableRandom(options.seed());
+        
         samplers = IntStream.range(0, columns.length)
-                .mapToObj(i -> new ColumnSampler(options.columns().get(i), columns[i], seeds))
+                .mapToObj(i -> ColumnSampler.createForColumn(options, i, columns[i]))
                 .toList();
     }
 

@@ -1,5 +1,9 @@
 package io.bullpen.generator;
 
+import io.bullpen.generator.options.Layout;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
+import io.bullpen.data.Vector;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
@@ -16,7 +20,8 @@ final class TradeSampler {
     private final long[] streamSeeds;
     private final StringDictionary symbolNames = new StringDictionary();
     private final int[] keyedPartitions;
-    private final AliasTable ranks;
+    private final @Nullable LongBinaryOperator keyColumnPartitioner;
+private final AliasTable ranks;
     private final AliasTable quantityRanges;
     private final AliasTable venues;
     private final AliasTable sides;
@@ -33,6 +38,10 @@ final class TradeSampler {
                 .map(code -> partitioning.computePartition(
                         symbolNames.getBytes(), symbolNames.getOffset(code), symbolNames.getLength(code)))
                 .toArray();
+        keyColumnPartitioner = options.findKeyColumn()
+                .filter(_ -> options.destination().layout() == Layout.KEYED)
+                .map(key -> ColumnSampler.createForColumn(options, options.columns().indexOf(key), new Vector(key.column().type())).createPartitioner(partitioning))
+                .orElse(null);
         ranks = new AliasTable(options.symbols().computeWeights());
         quantityRanges = createTable(options.trades().quantities(), TradeModel.Quantities::weight);
         venues = createTable(options.trades().venues(), TradeModel.Label::weight);
@@ -73,11 +82,12 @@ final class TradeSampler {
         return sides.selectIndex(drawBits(Property.SIDE, tradeId));
     }
 
-    int drawPartition(long tradeId, int symbol) {
+    int drawPartition(long tradeId, long timeNanos, int symbol) {
         int partitionCount = options.destination().partitionCount();
         return switch (options.destination().layout()) {
             case SCATTERED -> (int) drawBelow(Property.PARTITION, tradeId, partitionCount);
-            case KEYED -> keyedPartitions[symbol];
+            case UNEVEN -> (int) Math.max(0, drawBelow(Property.PARTITION, tradeId, 2L * partitionCount) - partitionCount);
+            case KEYED -> keyColumnPartitioner == null ? keyedPartitions[symbol] : (int) keyColumnPartitioner.applyAsLong(tradeId, timeNanos);
             case BY_VENUE -> {
                 int venueCount = options.trades().venues().size();
                 int first = drawVenue(tradeId) % partitionCount;

@@ -1,5 +1,8 @@
 package io.bullpen.generator;
 
+import java.time.Duration;
+import java.util.function.LongBinaryOperator;
+import io.bullpen.plan.table.SourcePartitioning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
@@ -56,6 +59,19 @@ class ColumnSamplerTest {
     }
 
     @Test
+    void movesTheHotKeyAndPartitionsByTheMovedKey() {
+        var model = new ColumnModel(DEVICE, 1, 1000, 2, 0);
+        Duration hotInterval = Duration.ofNanos(ROW_COUNT / 2);
+        List<Object> values = drawValues(model, 1, hotInterval);
+        var partitioning = new SourcePartitioning(0, SourcePartitioning.Partitioner.MURMUR2, 64);
+        LongBinaryOperator partitioner = new ColumnSampler(model, new Vector(SqlType.INT), new SplittableRandom(1), hotInterval).createPartitioner(partitioning);
+
+        assertThat(findMajorityValue(values.subList(0, ROW_COUNT / 2))).isNotEqualTo(findMajorityValue(values.subList(ROW_COUNT / 2, ROW_COUNT)));
+        Vector keys = Vector.of(SqlType.INT, values);
+        assertThat(IntStream.range(0, ROW_COUNT)).allMatch(id -> partitioner.applyAsLong(id, id) == partitioning.computePartition(keys, id));
+    }
+
+    @Test
     void refusesInvalidModels(@TempDir Path directory) throws IOException {
         assertThat(ColumnModel.readModels(List.of(DEVICE), directory))
                 .containsExactly(new ColumnModel(DEVICE, 0, 10_000, 1, 0.1));
@@ -70,6 +86,10 @@ class ColumnSamplerTest {
         }
     }
 
+    private static Object findMajorityValue(List<Object> values) {
+        return values.stream().filter(value -> Collections.frequency(values, value) > 0.45 * values.size()).findFirst().orElseThrow();
+    }
+
     private static double computeShare(List<Object> values, Object value) {
         return (double) Collections.frequency(values, value) / ROW_COUNT;
     }
@@ -79,10 +99,14 @@ class ColumnSamplerTest {
     }
 
     private static List<Object> drawValues(ColumnModel model, long seed) {
-        TradeList events = new TradeList();
-        IntStream.range(0, ROW_COUNT).forEach(id -> events.addTrade(id, 0, 0, 0, 0));
+ return drawValues(model, seed, Duration.ZERO);
+ }
+
+ private static List<Object> drawValues(ColumnModel model, long seed, Duration hotInterval) {
+ TradeList events = new TradeList();
+        IntStream.range(0, ROW_COUNT).forEach(id -> events.addTrade(id, id, 0, 0, 0));
         Vector values = new Vector(model.column().type());
-        new ColumnSampler(model, values, new SplittableRandom(seed)).fillRows(events, 0, ROW_COUNT);
+        new ColumnSampler(model, values, new SplittableRandom(seed), hotInterval).fillRows(events, 0, ROW_COUNT);
         return IntStream.range(0, ROW_COUNT).mapToObj(values::getObject).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.cli.bench;
 
+import io.bullpen.generator.options.Layout;
 import io.bullpen.benchmark.graph.GraphBenchmark;
 import io.bullpen.cli.common.Installation;
 import io.bullpen.generator.options.Schedule;
@@ -39,6 +40,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
 
     @Option(names = "--hot-share", description = "Share of the most traded symbol, or 0 for its Zipf share.")
     private double hotShare;
+
+    @Option(names = "--layout", description = "scattered, keyed, by-venue or uneven. The table does not declare it.")
+    private String layout = Layout.SCATTERED.toString();
 
     @Option(
             names = "--split-keys",
@@ -83,8 +87,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 format,
                 partitioning,
                 symbolCount,
-                hotShare,
-                splitsKeys,
+                hotShare, Layout.parse(layout), splitsKeys,
                 omitsStatistics,
                 taskCount,
                 rate,

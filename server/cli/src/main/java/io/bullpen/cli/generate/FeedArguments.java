@@ -31,7 +31,7 @@ public final class FeedArguments {
     @Option(names = "--partitions", paramLabel = "N", description = "The topic's partition count.")
     private int partitionCount = Destination.DEFAULT.partitionCount();
 
-    @Option(names = "--layout", paramLabel = "LAYOUT", description = "scattered, keyed or by-venue.")
+    @Option(names = "--layout", paramLabel = "LAYOUT", description = "scattered, keyed, by-venue or uneven.")
     private String layout = Destination.DEFAULT.layout().toString();
 
     @Option(names = "--format", paramLabel = "FORMAT", description = "avro or json.")
@@ -63,7 +63,7 @@ public final class FeedArguments {
         return new FeedOptions(
                 seed,
                 schedule.buildSchedule(),
-                columns.isEmpty() ? trades.readSymbols(workloadDirectory) : SymbolMix.UNUSED,
+                columns.isEmpty() ? trades.readSymbols(workloadDirectory) : SymbolMix.ofHotInterval(trades.getHotInterval()),
                 trades.buildModel(),
                 schedule.buildDisorder(),
                 destination,

@@ -73,7 +73,11 @@ final class TradeOptions {
                 symbolCount == null ? names : SymbolMix.resizeNames(names, symbolCount),
                 zipfExponent,
                 hotShare,
-                Objects.requireNonNullElse(hotInterval, Duration.ZERO));
+                getHotInterval());
+    }
+
+    Duration getHotInterval() {
+        return Objects.requireNonNullElse(hotInterval, Duration.ZERO);
     }
 
     TradeModel buildModel() {

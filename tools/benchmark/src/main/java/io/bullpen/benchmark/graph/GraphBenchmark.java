@@ -1,5 +1,6 @@
 package io.bullpen.benchmark.graph;
 
+import io.bullpen.generator.options.Layout;
 import io.bullpen.benchmark.Workload;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
@@ -44,7 +45,7 @@ public final class GraphBenchmark {
             @Nullable String partitioning,
             int symbolCount,
             double hotShare,
-            boolean splitsKeys,
+            Layout layout, boolean splitsKeys,
             boolean omitsStatistics,
             int taskCount,
             long rate,
@@ -118,8 +119,7 @@ public final class GraphBenchmark {
                 Schedule.ofPreloaded(settings.rate(), getDuration()),
                 symbols,
                 columns,
-                Destination.DEFAULT,
-                toTimeNanos(0));
+                Destination.of(Destination.DEFAULT.topic(), Destination.DEFAULT.partitionCount(), settings.layout(), DataFormat.AVRO), toTimeNanos(0));
     }
 
     private GraphTotals runSteps(PlannedWorkload workload, GraphTasks tasks, MemoryFeed feed) {

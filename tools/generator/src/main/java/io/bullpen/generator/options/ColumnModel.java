@@ -56,6 +56,10 @@ public record ColumnModel(Column column, double min, double max, double skew, do
         return List.copyOf(models.values());
     }
 
+    boolean canBeKey() {
+        return List.of(SqlType.VARCHAR, SqlType.INT, SqlType.BIGINT).contains(column.type()) && skew > 0 && nullShare == 0 && max - min <= MAX_STRING_COUNT;
+    }
+
     private static ColumnModel createDefault(Column column) {
         return new ColumnModel(
                 column,

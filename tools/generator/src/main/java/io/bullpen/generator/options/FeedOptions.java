@@ -1,5 +1,6 @@
 package io.bullpen.generator.options;
 
+import java.util.Optional;
 import java.util.List;
 
 /**
@@ -29,9 +30,11 @@ public record FeedOptions(
 
     public FeedOptions {
         columns = List.copyOf(columns);
-        if (!columns.isEmpty() && destination.layout() != Layout.SCATTERED) {
-            throw new IllegalArgumentException("The layout %s needs the columns of the trades table; use scattered"
-                    .formatted(destination.layout()));
+        if (!columns.isEmpty() && destination.layout() == Layout.BY_VENUE) {
+            throw new IllegalArgumentException("The layout by-venue needs the columns of the trades table; use scattered, keyed or uneven");
+        }
+        if (!columns.isEmpty() && columns.stream().noneMatch(ColumnModel::canBeKey) && (destination.layout() == Layout.KEYED || !symbols.hotInterval().isZero())) {
+            throw new IllegalArgumentException("The layout keyed and a hot interval need a key column; give a VARCHAR, INT or BIGINT column a skew, no NULLs and at most 1,000,000 values");
         }
         Ranges.checkRange("instance count", parallelism.instanceCount(), 1, destination.partitionCount());
         if (parallelism.instanceCount() > 1 && schedule.start() == null) {
@@ -44,5 +47,10 @@ public record FeedOptions(
                     .forEach(partition ->
                             Ranges.checkRange("paused partition", partition, 0, destination.partitionCount() - 1));
         }
+    }
+
+    /** Returns the column that takes the role of the symbol, unless this is a feed of trades or no column can. */
+    public Optional<ColumnModel> findKeyColumn() {
+        return columns.stream().filter(ColumnModel::canBeKey).findFirst();
     }
 }

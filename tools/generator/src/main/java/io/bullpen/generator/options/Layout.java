@@ -8,10 +8,12 @@ import java.util.Locale;
 public enum Layout {
     /** A uniformly random partition. */
     SCATTERED,
-    /** The partition that Kafka's Java client chooses for the symbol. */
+    /** The partition that Kafka's Java client chooses for the symbol, or for the key column of another schema. */
     KEYED,
     /** The partitions are assigned to the venues in turn, and a trade goes to a random one of its venue. */
-    BY_VENUE;
+    BY_VENUE,
+    /** Partition 0 for half of the trades, and a uniformly random partition for the others. */
+    UNEVEN;
 
     /** Returns the layout whose {@link #toString} is {@code text}, ignoring case. */
     public static Layout parse(String text) {

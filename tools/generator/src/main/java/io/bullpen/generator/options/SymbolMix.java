@@ -50,6 +50,11 @@ public record SymbolMix(List<String> names, double zipfExponent, double hotShare
         return new SymbolMix(names, DEFAULT_ZIPF_EXPONENT, 0, Duration.ZERO);
     }
 
+    /** Is {@link #UNUSED} for a feed whose key column changes its most frequent value every {@code hotInterval}. */
+    public static SymbolMix ofHotInterval(Duration hotInterval) {
+        return new SymbolMix(UNUSED.names, DEFAULT_ZIPF_EXPONENT, 0, hotInterval);
+    }
+
     /** Returns the first column of a CSV file that has a header. */
     public static List<String> readNames(Path csvFile) throws IOException {
         try (CSVParser parser = CSVParser.parse(csvFile, StandardCharsets.UTF_8, CSVFormat.DEFAULT)) {
