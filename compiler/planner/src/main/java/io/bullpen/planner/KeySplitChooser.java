@@ -32,13 +32,14 @@ public final class KeySplitChooser {
     private static final int SEARCH_ROUND_COUNT = 2;
     private static final int MIN_SAMPLED_ROWS_PER_TASK = 80;
 
-    private final List<RoutingLoad> routings;
-    /** The loads that no split changes, by task. */
-    private final double[] baseLoads;
+    private final List<SplittableLoad> parts;
+    private final int taskCount;
+    private final double evenNanos;
 
-    private KeySplitChooser(List<RoutingLoad> routings, double[] baseLoads) {
-        this.routings = routings;
-        this.baseLoads = baseLoads;
+    private KeySplitChooser(List<SplittableLoad> parts, int taskCount, double evenNanos) {
+        this.parts = parts;
+        this.taskCount = taskCount;
+        this.evenNanos = evenNanos;
     }
 
     /** Returns true if {@code rows} suffice for {@link #chooseSplits}. */
@@ -54,42 +55,38 @@ public final class KeySplitChooser {
             IntUnaryOperator readerOfPartition,
             List<KeySplit> current) {
 
-        double[] baseLoads = new double[taskCount];
-        Arrays.fill(baseLoads, costs.evenNanos() / taskCount);
-        rows.findPartitionShares()
-                .forEach((partition, share) ->
-                        baseLoads[readerOfPartition.applyAsInt(partition)] += share * costs.readerNanos());
-        List<RoutingLoad> routings = costs.routings().stream()
-                .map(routing -> new RoutingLoad(routing, costs.table(), rows, taskCount, current))
-                .toList();
-        return new KeySplitChooser(routings, baseLoads).reviseSplits(current);
+        List<SplittableLoad> parts = new ArrayList<>();
+        parts.add(new ReaderLoad(costs, rows, taskCount, readerOfPartition, current));
+        costs.routings()
+                .forEach(routing -> parts.add(new RoutingLoad(routing, costs.table(), rows, taskCount, current)));
+        return new KeySplitChooser(parts, taskCount, costs.evenNanos()).reviseSplits(current);
     }
 
-    /** Below, a list of optional splits has one element for each of {@code routings}. */
+    /** Below, a list of optional splits has one element for each of {@code parts}. */
     private List<KeySplit> reviseSplits(List<KeySplit> current) {
         List<Optional<KeySplit>> best = searchSplits();
         double bestLoad = predictLoad(best);
-        double unsplitLoad = predictLoad(Collections.nCopies(routings.size(), Optional.empty()));
+        double unsplitLoad = predictLoad(Collections.nCopies(parts.size(), Optional.empty()));
         if (unsplitLoad <= (current.isEmpty() ? MIN_GAIN_TO_SPLIT : 1) * bestLoad) {
             return List.of();
         }
         boolean keepsCurrent = !current.isEmpty()
-                && routings.stream().noneMatch(RoutingLoad::hasVanishedKey)
-                && predictLoad(routings.stream()
-                                .map(RoutingLoad::findCurrentSplit)
+                && parts.stream().noneMatch(SplittableLoad::hasVanishedKey)
+                && predictLoad(parts.stream()
+                                .map(SplittableLoad::findCurrentSplit)
                                 .toList())
                         < MIN_GAIN_TO_REPLACE * bestLoad;
         return keepsCurrent ? current : best.stream().flatMap(Optional::stream).toList();
     }
 
-    /** Optimizes one routing at a time. It starts with all keys split, because removing one of two equal peaks gains nothing. */
+    /** Optimizes one part at a time. It starts with all keys split, because removing one of two equal peaks gains nothing. */
     private List<Optional<KeySplit>> searchSplits() {
         List<List<Optional<KeySplit>>> candidates =
-                routings.stream().map(RoutingLoad::listCandidates).toList();
+                parts.stream().map(SplittableLoad::listCandidates).toList();
         List<Optional<KeySplit>> splits =
                 new ArrayList<>(candidates.stream().map(List::getLast).toList());
-        for (int turn = 0; turn < SEARCH_ROUND_COUNT * routings.size(); turn++) {
-            int index = turn % routings.size();
+        for (int turn = 0; turn < SEARCH_ROUND_COUNT * parts.size(); turn++) {
+            int index = turn % parts.size();
             List<Double> loads = new ArrayList<>();
             for (Optional<KeySplit> candidate : candidates.get(index)) {
                 splits.set(index, candidate);
@@ -122,27 +119,27 @@ public final class KeySplitChooser {
     /** Returns the load with the task weights that {@code splits} have. */
     private double predictLoad(List<Optional<KeySplit>> splits) {
         double[] loads = sumOwnerLoads(splits, /* ignoresNoise= */ true);
-        for (int index = 0; index < routings.size(); index++) {
-            RoutingLoad routing = routings.get(index);
-            splits.get(index).ifPresent(split -> routing.addSliceLoads(split, loads));
+        for (int index = 0; index < parts.size(); index++) {
+            SplittableLoad part = parts.get(index);
+            splits.get(index).ifPresent(split -> part.addSliceLoads(split, loads));
         }
         return Arrays.stream(loads).max().orElseThrow();
     }
 
     private double[] sumOwnerLoads(List<Optional<KeySplit>> splits, boolean ignoresNoise) {
-        double[] loads = baseLoads.clone();
-        for (int index = 0; index < routings.size(); index++) {
-            routings.get(index).addOwnerLoads(splits.get(index), ignoresNoise, loads);
+        double[] loads = new double[taskCount];
+        Arrays.fill(loads, evenNanos / taskCount);
+        for (int index = 0; index < parts.size(); index++) {
+            parts.get(index).addOwnerLoads(splits.get(index), ignoresNoise, loads);
         }
         return loads;
     }
 
     /** Returns the load from slices for each task, which raises the lowest {@code ownerLoads} to a common value. */
     private double[] distributeSlices(double[] ownerLoads, List<Optional<KeySplit>> splits) {
-        double totalLoad = IntStream.range(0, routings.size())
-                .mapToDouble(index -> splits.get(index)
-                        .map(routings.get(index)::sumSliceLoads)
-                        .orElse(0.0))
+        double totalLoad = IntStream.range(0, parts.size())
+                .mapToDouble(index ->
+                        splits.get(index).map(parts.get(index)::sumSliceLoads).orElse(0.0))
                 .sum();
         double maxTaskLoad = MAX_TASK_WEIGHT * totalLoad / ownerLoads.length;
         DoubleFunction<DoubleStream> sliceLoadsAt =

@@ -91,7 +91,7 @@ final class OperatorFormatter {
             return routing;
         }
         if (slicing.column() == null) {
-            return "time";
+            return "time" + formatWeights(slicing.taskWeights());
         }
         List<String> terms = new ArrayList<>();
         for (KeySplit.SplitKey key :

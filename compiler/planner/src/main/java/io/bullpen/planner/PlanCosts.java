@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  * The nanoseconds per event of a plan in all tasks together, divided by what determines the task that bears them.
  *
  * @param readerNanos the part that follows the source partitions
+ * @param splitReaderNanos what remains of that with {@link KeySplit#SOURCE}
  * @param evenNanos the part that depends on the number of keys or aggregates, and not on their rows
  */
-public record PlanCosts(StreamTable table, double readerNanos, double evenNanos, List<RoutingCosts> routings) {
+public record PlanCosts(
+        StreamTable table, double readerNanos, double splitReaderNanos, double evenNanos, List<RoutingCosts> routings) {
     /**
      * The operators that receive source rows by {@code routing}, which reads only source columns.
      *
@@ -62,7 +64,11 @@ public record PlanCosts(StreamTable table, double readerNanos, double evenNanos,
         double routedNanos =
                 routings.stream().mapToDouble(RoutingCosts::unsplitNanos).sum();
         return new PlanCosts(
-                table, unsplit.readerNanos, unsplit.totalNanos - unsplit.readerNanos - routedNanos, routings);
+                table,
+                unsplit.readerNanos,
+                unsplit.model.estimateTotalNanos(plan.nodes().getFirst()) + CostModel.EXCHANGE_NANOS / 2,
+                unsplit.totalNanos - unsplit.readerNanos - routedNanos,
+                routings);
     }
 
     static List<String> listColumnNames(Routing routing) {

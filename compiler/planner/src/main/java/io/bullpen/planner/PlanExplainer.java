@@ -149,6 +149,9 @@ final class PlanExplainer {
     private Optional<String> findNote(int index) {
         return switch (path.get(index).operator()) {
             case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(index));
+            case PhysicalOperator.Exchange exchange
+            when exchange.slicing() != null && exchange.slicing().column() == null && exchange.order() == null ->
+                Optional.of("reason: a few tasks read most rows, and the others take over their work");
             case PhysicalOperator.Exchange exchange ->
                 Optional.of("reason: the input has " + describeDistribution(index + 1)
                         + (exchange.routing() == null && exchange.slicing() == null

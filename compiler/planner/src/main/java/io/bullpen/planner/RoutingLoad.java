@@ -24,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Predicts the nanoseconds per event that the operators of one routing cost each task, with and without a split. */
-final class RoutingLoad {
+final class RoutingLoad implements SplittableLoad {
     /** A split queues all rows of its exchange and repeats their filters. */
     private static final double SPLIT_COST_FACTOR = 1.1;
     /** The part of a task's fair share from which a key is considered. */
@@ -86,12 +86,14 @@ final class RoutingLoad {
                 List.of());
     }
 
-    Optional<KeySplit> findCurrentSplit() {
+    @Override
+    public Optional<KeySplit> findCurrentSplit() {
         return Optional.ofNullable(currentSplit);
     }
 
     /** Returns no split, and then those of the 1, 2, 4 and so on most frequent values. */
-    List<Optional<KeySplit>> listCandidates() {
+    @Override
+    public List<Optional<KeySplit>> listCandidates() {
         List<Optional<KeySplit>> candidates = new ArrayList<>(List.of(Optional.empty()));
         for (int count = 1;
                 widestSplit != null && count < 2 * widestSplit.keys().size();
@@ -104,20 +106,16 @@ final class RoutingLoad {
         return candidates;
     }
 
-    /** A split that was chosen while the hot key changed reserves tasks for the former one, and they would stay idle. */
-    boolean hasVanishedKey() {
+    @Override
+    public boolean hasVanishedKey() {
         return currentSplit != null
                 && currentSplit.keys().stream()
                         .anyMatch(key -> !sharesByValue.containsKey(key.text())
                                 && removeNoise(key.share(), minShare) < key.share());
     }
 
-    /**
-     * Adds to {@code loads} all costs but those of sliced rows.
-     *
-     * @param ignoresNoise true to spread a key evenly if sampling alone can explain that it seems frequent
-     */
-    void addOwnerLoads(Optional<KeySplit> split, boolean ignoresNoise, double[] loads) {
+    @Override
+    public void addOwnerLoads(Optional<KeySplit> split, boolean ignoresNoise, double[] loads) {
         List<KeySplit.SplitKey> splitKeys = split.map(KeySplit::keys).orElse(List.of());
         Set<@Nullable String> splitValues = new HashSet<>();
         double evenShare = 1;
@@ -139,13 +137,14 @@ final class RoutingLoad {
         Arrays.setAll(loads, task -> loads[task] + evenNanos / taskCount);
     }
 
-    /** Returns the cost of the sliced rows of {@code split} in all tasks together. */
-    double sumSliceLoads(KeySplit split) {
+    @Override
+    public double sumSliceLoads(KeySplit split) {
         return split.keys().stream().mapToDouble(this::estimateSliceLoad).sum();
     }
 
-    /** Adds the costs of the sliced rows to {@code loads}. A key covers tasks by its planned share, whatever it has now. */
-    void addSliceLoads(KeySplit split, double[] loads) {
+    /** A key covers tasks by its planned share, whatever share it has now. */
+    @Override
+    public void addSliceLoads(KeySplit split, double[] loads) {
         Slicing slicing = split.findSlicing(costs.routing()).orElseThrow();
         List<Slicing.Range> keyRanges = slicing.listKeyRanges(taskCount);
         List<Slicing.Range> taskRanges = slicing.listTaskRanges(taskCount);

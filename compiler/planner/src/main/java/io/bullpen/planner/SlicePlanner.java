@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,27 @@ final class SlicePlanner {
     static List<PhysicalNode> applySplits(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
         SlicePlanner planner = new SlicePlanner(table, nodes, splits);
         planner.addSourceNode(nodes.getFirst());
-        return List.copyOf(planner.resultsById.values());
+        List<PhysicalNode> sliced = List.copyOf(planner.resultsById.values());
+        return splits.stream()
+                .filter(split -> split.splitsSource() && table.partitioning() == null && nodes.size() > 1)
+                .findFirst()
+                .map(split -> splitSource(sliced, split))
+                .orElse(sliced);
+    }
+
+    /** The consumers of a scan without a declared partitioning accept rows in any task. */
+    private static List<PhysicalNode> splitSource(List<PhysicalNode> nodes, KeySplit split) {
+        List<String> scanIds = List.of(nodes.getFirst().id());
+        var exchange = new PhysicalNode(
+                "source_slices", scanIds, new Exchange(null, null, new Slicing(null, List.of(), split.taskWeights())));
+        return Stream.concat(
+                        Stream.of(nodes.getFirst(), exchange),
+                        nodes.stream()
+                                .skip(1)
+                                .map(node -> node.inputIds().equals(scanIds)
+                                        ? node.withInputs(List.of(exchange.id()))
+                                        : node))
+                .toList();
     }
 
     /** Returns why the slices of a key cannot compute {@code calls} in parallel, if they cannot. */

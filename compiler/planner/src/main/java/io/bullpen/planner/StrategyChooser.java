@@ -8,6 +8,7 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.planner.cost.CostModel;
 import io.bullpen.planner.cost.StreamStatistics;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -85,7 +86,17 @@ final class StrategyChooser {
         PlanningContext reduced = reduceContext();
         Map<Partitioning, Double> totals =
                 estimateTotals(reduced, forced == null ? List.of(Strategy.values()) : List.of(forced));
-        totals.replaceAll((partitioning, nanos) -> nanos * getPenalty(partitioning, reduced));
+        List<Routing> rowRoutings = RepresentativeQueries.listRowRoutings(reduced.running());
+        Predicate<Partitioning> reusesRouting =
+                partitioning -> partitioning.routesByKey() && rowRoutings.contains(deriveRouting(partitioning));
+        // The filter of this query would keep a new exchange small, but later queries join it until it carries all
+        // rows.
+        double newRoutingNanos = totals.keySet().stream().anyMatch(reusesRouting)
+                ? CostModel.EXCHANGE_NANOS / getStatistics().taskCount()
+                : 0;
+        totals.replaceAll((partitioning, nanos) -> reusesRouting.test(partitioning)
+                ? nanos
+                : nanos * getPenalty(partitioning) + (partitioning.strategy() == Strategy.KEY ? newRoutingNanos : 0));
         return findCheapest(totals, _ -> true).orElseThrow();
     }
 
@@ -169,11 +180,9 @@ final class StrategyChooser {
         return createCandidate(plan, partitioning.strategy()).withPlacement(partitioning.placement());
     }
 
-    private double getPenalty(Partitioning partitioning, PlanningContext reduced) {
-        if (partitioning.routesByKey()
-                && (partitioning.placement().equals(Placement.DEFAULT)
-                        || RepresentativeQueries.listRowRoutings(reduced.running())
-                                .contains(deriveRouting(partitioning)))) {
+    /** Returns the factor for a {@code partitioning} whose routing no running query has. */
+    private double getPenalty(Partitioning partitioning) {
+        if (partitioning.routesByKey() && partitioning.placement().equals(Placement.DEFAULT)) {
             return 1;
         }
         // An assumed selectivity or key count is no reason to give up routing by the whole key.

@@ -21,8 +21,8 @@ public final class StrategyReviser {
     /** The factor by which a switch must lower the cost of the dataflow. It is well above the noise of a sample. */
     private static final double MIN_GAIN = 1.1;
 
-    /** In a large plan, this gain in all tasks together suffices. It is less than one exchange costs. */
-    private static final double MIN_GAIN_NANOS = 30;
+    /** In a large plan, this gain in all tasks together suffices. An exchange of a tenth of the rows costs about as much. */
+    private static final double MIN_GAIN_NANOS = 10;
 
     private StrategyReviser() {}
 

@@ -102,6 +102,18 @@ class KeySplitChooserTest {
     }
 
     @Test
+    void splitsTheSourceOnlyIfAHeavyPartitionFeedsSeveralExchanges() throws IOException {
+        planQueries(Stream.of("symbol", "venue", "side", "quantity", "price")
+                .map(key -> createFrames(2, key, SHORT_FRAME))
+                .collect(Collectors.joining()));
+        assertThat(chooseSplits(8, "1", 0.02, List.of())).noneMatch(KeySplit::splitsSource);
+
+        firstPartitionExcess = 0.6;
+
+        assertThat(chooseSplits(8, "1", 0.02, List.of())).anyMatch(KeySplit::splitsSource);
+    }
+
+    @Test
     void splitsOneColumnOfACompoundKey() throws IOException {
         planQueries(createFrames(4, "symbol, venue", SHORT_FRAME));
 
@@ -130,8 +142,9 @@ class KeySplitChooserTest {
         int rowCount = Math.max(4096, 190 * taskCount);
         Map<String, Double> shares = new HashMap<>();
         for (int row = 0; row < rowCount; row++) {
-            String key =
-                    random.nextDouble() < hotShare ? hotKey : "key" + (int) (2 * Math.pow(5000, random.nextDouble()));
+            String key = random.nextDouble() < hotShare
+                    ? hotKey
+                    : String.valueOf((int) (2 * Math.pow(5000, random.nextDouble())));
             shares.merge(key, 1.0 / rowCount, Double::sum);
         }
         Map<Integer, Double> partitionShares = new HashMap<>(Map.of(0, firstPartitionExcess));

@@ -31,11 +31,11 @@ final class ColumnEncoder {
 
     private byte[] marks = {};
 
-    ColumnEncoder(SqlType type, ColumnReader reader, int taskCount) {
+    ColumnEncoder(SqlType type, ColumnReader reader, int taskCount, boolean routingKey) {
         this.reader = reader;
         buffer = new Vector(type);
         rows = buffer;
-        strings = type.kind() == TypeKind.VARCHAR ? new StringEncoder(taskCount) : null;
+        strings = type.kind() == TypeKind.VARCHAR ? new StringEncoder(taskCount, routingKey) : null;
     }
 
     /** Returns false if the current batch has another dictionary than the buffered rows. */

@@ -29,6 +29,7 @@ final class ExchangeSender {
     private static final int TARGET_FRAME_ROWS = 256;
 
     private final InputBinder input;
+    private final Routing routing;
     private final Router router;
     private final BoundColumns routingKeys;
     private final List<ColumnEncoder> encoders = new ArrayList<>();
@@ -46,6 +47,7 @@ final class ExchangeSender {
     private int[] destinationEnds = {};
 
     ExchangeSender(Routing routing, InputBinder input, StageLink.Outbox outbox, int taskCount) {
+        this.routing = routing;
         this.input = input;
         this.outbox = outbox;
         this.taskCount = taskCount;
@@ -67,7 +69,8 @@ final class ExchangeSender {
     }
 
     void addColumn(Expression column) {
-        encoders.add(new ColumnEncoder(column.type(), input.bind(column), taskCount));
+        encoders.add(new ColumnEncoder(
+                column.type(), input.bind(column), taskCount, routing.keys().equals(List.of(column))));
     }
 
     void addBatch(int rowCount) {

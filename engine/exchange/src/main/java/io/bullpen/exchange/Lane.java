@@ -12,7 +12,6 @@ enum Lane {
     static final int COUNT = values().length;
 
     /** Returns the index of this lane in an array that has {@link #COUNT} elements per task or frame. */
-    @SuppressWarnings("EnumOrdinal") // The order of the constants defines the layout of a frame.
     int toIndex(int taskOrFrame) {
         return taskOrFrame * COUNT + ordinal();
     }

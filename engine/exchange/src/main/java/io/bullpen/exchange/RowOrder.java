@@ -11,6 +11,5 @@ interface RowOrder {
      * @param splitKeyCount the distinct keys of the split rows, or 1 if they were not counted
      * @param unsplitKeyCount likewise for the other rows
      */
-    @SuppressWarnings("ArrayRecordComponent") // The array is borrowed, and the record is never compared.
     record OrderedRows(int[] rows, int splitCount, int count, int splitKeyCount, int unsplitKeyCount) {}
 }

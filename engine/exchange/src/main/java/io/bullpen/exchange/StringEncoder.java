@@ -38,23 +38,39 @@ final class StringEncoder {
     private int lastChannelId;
     private int[] rowCodes = {};
 
-    /**
-     * For each dictionary code, the ID of the last channel that used it and its code there. A routing key uses one
-     * channel, and other strings tend to repeat within a message, so most rows need no hash lookup.
-     */
-    private long[] recentUses = {};
+    /** The cache of all channels if the column is the routing key, whose values each use one channel. Otherwise null. */
+    private @Nullable CodeCache sharedCache;
+
+    /** For low dictionary codes, the ID of the last channel that used each and its code there. It saves most hash lookups. */
+    private static final class CodeCache {
+        /** Bounds the memory of a channel that knows few of the dictionary's strings. */
+        private static final int MAX_SLOTS_PER_STRING = 4;
+
+        long[] uses = {};
+        long stringCount;
+
+        void storeUse(int code, long use) {
+            if (code <= MAX_SLOTS_PER_STRING * stringCount) {
+                uses = LongArrays.grow(uses, code + 1);
+                uses[code] = use;
+            }
+        }
+    }
 
     private static final class Channel {
         final int id;
         final Int2IntOpenHashMap codes = new Int2IntOpenHashMap();
+        final CodeCache cache;
         long knownBytes;
 
-        Channel(int id) {
+        Channel(int id, CodeCache cache) {
+            this.cache = cache;
             this.id = id;
         }
     }
 
-    StringEncoder(int taskCount) {
+    StringEncoder(int taskCount, boolean routingKey) {
+        sharedCache = routingKey ? new CodeCache() : null;
         maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
     }
 
@@ -68,15 +84,16 @@ final class StringEncoder {
         for (int i = 0; i < count; i++) {
             rowCodes[i] = (int) words[order[i]];
         }
-        recentUses = LongArrays.grow(recentUses, dictionary.size());
-        Prefetcher.prefetchTable(recentUses, dictionary.size(), count);
+        if (sharedCache != null) {
+            Prefetcher.prefetchTable(sharedCache.uses, sharedCache.uses.length, count);
+        }
     }
 
     /** Writes the range {@code [start, end)} of the gathered rows, after those of its strings that are new to {@code task}. */
     void writeStrings(int task, byte @Nullable [] marks, int start, int end, ByteWriter target) {
         Channel channel = channelsByReceiver.get(task);
         if (channel == null || channel.knownBytes > maxChannelBytes) {
-            channel = new Channel(++lastChannelId);
+            channel = new Channel(++lastChannelId, sharedCache == null ? new CodeCache() : sharedCache);
             channelsByReceiver.put(task, channel);
         }
         target.writeVarint(channel.codes.size());
@@ -97,10 +114,10 @@ final class StringEncoder {
     }
 
     private void translateCodes(Channel channel, int start, int end) {
-        long[] uses = recentUses;
+        long[] uses = channel.cache.uses;
         int[] codes = rowCodes;
         for (int row = start; row < end; row++) {
-            long use = uses[codes[row]];
+            long use = codes[row] < uses.length ? uses[codes[row]] : 0;
             codes[row] = (int) (use >>> Integer.SIZE) == channel.id ? (int) use : assignCode(channel, codes[row]);
         }
     }
@@ -126,14 +143,15 @@ final class StringEncoder {
         if (channelCode == nextCode) {
             channel.codes.put(code, channelCode);
             newCodes.add(code);
+            channel.cache.stringCount++;
         }
-        recentUses[code] = ((long) channel.id << Integer.SIZE) + channelCode;
+        channel.cache.storeUse(code, ((long) channel.id << Integer.SIZE) + channelCode);
         return channelCode;
     }
 
     private void replaceDictionary(StringDictionary replacement) {
         dictionary = replacement;
-        recentUses = new long[0];
+        sharedCache = sharedCache == null ? null : new CodeCache();
         lastChannelId = 0;
         channelsByReceiver.clear();
     }

@@ -1,14 +1,14 @@
 package io.bullpen.generator;
 
-import java.time.Duration;
-import io.bullpen.generator.options.FeedOptions;
-import java.util.function.LongBinaryOperator;
-import java.util.Optional;
-import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.generator.options.ColumnModel;
+import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.plan.table.SourcePartitioning;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.LongBinaryOperator;
 
 /** Fills one column with values that are a function of the seed and the event's ID and time. */
 final class ColumnSampler {

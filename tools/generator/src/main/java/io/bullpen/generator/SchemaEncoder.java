@@ -13,7 +13,7 @@ final class SchemaEncoder extends FeedEncoder {
         super(
                 options.destination().format(),
                 options.columns().stream().map(ColumnModel::column).toList());
-        
+
         samplers = IntStream.range(0, columns.length)
                 .mapToObj(i -> ColumnSampler.createForColumn(options, i, columns[i]))
                 .toList();

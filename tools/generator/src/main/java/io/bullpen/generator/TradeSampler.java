@@ -1,18 +1,18 @@
 package io.bullpen.generator;
 
-import io.bullpen.generator.options.Layout;
-import java.util.function.LongBinaryOperator;
-import org.jspecify.annotations.Nullable;
-import io.bullpen.data.Vector;
 import io.bullpen.data.StringDictionary;
+import io.bullpen.data.Vector;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongBinaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The properties of a trade that are a function of the seed and its ID. It is immutable, so shards share it. */
 final class TradeSampler {
@@ -21,7 +21,7 @@ final class TradeSampler {
     private final StringDictionary symbolNames = new StringDictionary();
     private final int[] keyedPartitions;
     private final @Nullable LongBinaryOperator keyColumnPartitioner;
-private final AliasTable ranks;
+    private final AliasTable ranks;
     private final AliasTable quantityRanges;
     private final AliasTable venues;
     private final AliasTable sides;
@@ -40,7 +40,11 @@ private final AliasTable ranks;
                 .toArray();
         keyColumnPartitioner = options.findKeyColumn()
                 .filter(_ -> options.destination().layout() == Layout.KEYED)
-                .map(key -> ColumnSampler.createForColumn(options, options.columns().indexOf(key), new Vector(key.column().type())).createPartitioner(partitioning))
+                .map(key -> ColumnSampler.createForColumn(
+                                options,
+                                options.columns().indexOf(key),
+                                new Vector(key.column().type()))
+                        .createPartitioner(partitioning))
                 .orElse(null);
         ranks = new AliasTable(options.symbols().computeWeights());
         quantityRanges = createTable(options.trades().quantities(), TradeModel.Quantities::weight);
@@ -86,8 +90,12 @@ private final AliasTable ranks;
         int partitionCount = options.destination().partitionCount();
         return switch (options.destination().layout()) {
             case SCATTERED -> (int) drawBelow(Property.PARTITION, tradeId, partitionCount);
-            case UNEVEN -> (int) Math.max(0, drawBelow(Property.PARTITION, tradeId, 2L * partitionCount) - partitionCount);
-            case KEYED -> keyColumnPartitioner == null ? keyedPartitions[symbol] : (int) keyColumnPartitioner.applyAsLong(tradeId, timeNanos);
+            case UNEVEN ->
+                (int) Math.max(0, drawBelow(Property.PARTITION, tradeId, 2L * partitionCount) - partitionCount);
+            case KEYED ->
+                keyColumnPartitioner == null
+                        ? keyedPartitions[symbol]
+                        : (int) keyColumnPartitioner.applyAsLong(tradeId, timeNanos);
             case BY_VENUE -> {
                 int venueCount = options.trades().venues().size();
                 int first = drawVenue(tradeId) % partitionCount;

@@ -1,8 +1,5 @@
 package io.bullpen.generator;
 
-import java.time.Duration;
-import java.util.function.LongBinaryOperator;
-import io.bullpen.plan.table.SourcePartitioning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
@@ -11,16 +8,19 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.generator.options.ColumnModel;
+import io.bullpen.plan.table.SourcePartitioning;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,11 +64,15 @@ class ColumnSamplerTest {
         Duration hotInterval = Duration.ofNanos(ROW_COUNT / 2);
         List<Object> values = drawValues(model, 1, hotInterval);
         var partitioning = new SourcePartitioning(0, SourcePartitioning.Partitioner.MURMUR2, 64);
-        LongBinaryOperator partitioner = new ColumnSampler(model, new Vector(SqlType.INT), new SplittableRandom(1), hotInterval).createPartitioner(partitioning);
+        LongBinaryOperator partitioner = new ColumnSampler(
+                        model, new Vector(SqlType.INT), new SplittableRandom(1), hotInterval)
+                .createPartitioner(partitioning);
 
-        assertThat(findMajorityValue(values.subList(0, ROW_COUNT / 2))).isNotEqualTo(findMajorityValue(values.subList(ROW_COUNT / 2, ROW_COUNT)));
+        assertThat(findMajorityValue(values.subList(0, ROW_COUNT / 2)))
+                .isNotEqualTo(findMajorityValue(values.subList(ROW_COUNT / 2, ROW_COUNT)));
         Vector keys = Vector.of(SqlType.INT, values);
-        assertThat(IntStream.range(0, ROW_COUNT)).allMatch(id -> partitioner.applyAsLong(id, id) == partitioning.computePartition(keys, id));
+        assertThat(IntStream.range(0, ROW_COUNT))
+                .allMatch(id -> partitioner.applyAsLong(id, id) == partitioning.computePartition(keys, id));
     }
 
     @Test
@@ -87,7 +91,10 @@ class ColumnSamplerTest {
     }
 
     private static Object findMajorityValue(List<Object> values) {
-        return values.stream().filter(value -> Collections.frequency(values, value) > 0.45 * values.size()).findFirst().orElseThrow();
+        return values.stream()
+                .filter(value -> Collections.frequency(values, value) > 0.45 * values.size())
+                .findFirst()
+                .orElseThrow();
     }
 
     private static double computeShare(List<Object> values, Object value) {
@@ -99,11 +106,11 @@ class ColumnSamplerTest {
     }
 
     private static List<Object> drawValues(ColumnModel model, long seed) {
- return drawValues(model, seed, Duration.ZERO);
- }
+        return drawValues(model, seed, Duration.ZERO);
+    }
 
- private static List<Object> drawValues(ColumnModel model, long seed, Duration hotInterval) {
- TradeList events = new TradeList();
+    private static List<Object> drawValues(ColumnModel model, long seed, Duration hotInterval) {
+        TradeList events = new TradeList();
         IntStream.range(0, ROW_COUNT).forEach(id -> events.addTrade(id, id, 0, 0, 0));
         Vector values = new Vector(model.column().type());
         new ColumnSampler(model, values, new SplittableRandom(seed), hotInterval).fillRows(events, 0, ROW_COUNT);

@@ -32,6 +32,8 @@ public final class CostModel {
 
     private static final double RECEIVE_NANOS = 16;
     private static final double SORT_NANOS = 18;
+    /** Sending, receiving and sorting a row. */
+    public static final double EXCHANGE_NANOS = SEND_NANOS + RECEIVE_NANOS + SORT_NANOS;
     /** Grouping and copying the rows that another exchange of the same channel has received and sorted. */
     private static final double REGROUP_NANOS = 12;
 

@@ -20,6 +20,9 @@ public record KeySplit(
         @Stored("keys") List<SplitKey> keys,
         @Stored(value = "otherColumns", defaultJson = "[]") List<String> otherColumns,
         @Stored(value = "taskWeights", defaultJson = "[]") List<Double> taskWeights) {
+    /** Divides all rows by time directly after the scan, so that a reader of heavy partitions only decodes and sends them. */
+    public static final KeySplit SOURCE = new KeySplit("$source", List.of());
+
     public KeySplit(String column, List<SplitKey> keys) {
         this(column, keys, List.of(), List.of());
     }
@@ -33,6 +36,10 @@ public record KeySplit(
     public record SplitKey(
             @Stored("text") @Nullable String text,
             @Stored("share") double share) {}
+
+    public boolean splitsSource() {
+        return column.equals(SOURCE.column) && keys.isEmpty();
+    }
 
     public KeySplit withTaskWeights(List<Double> newTaskWeights) {
         return new KeySplit(column, keys, otherColumns, newTaskWeights);

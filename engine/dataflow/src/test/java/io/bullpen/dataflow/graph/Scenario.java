@@ -127,6 +127,9 @@ final class Scenario {
                 splits.add(new KeySplit(name, keys, List.of(other.name()), List.of()));
             }
         }
+        if (random.nextInt(4) == 0) {
+            splits.add(KeySplit.SOURCE.withTaskWeights(drawTaskWeights(taskCount)));
+        }
         Collections.shuffle(splits, random);
         return splits;
     }

@@ -193,7 +193,9 @@ public final class BenchCommand implements Callable<Integer> {
                 "format",
                 destination.format().name().toLowerCase(Locale.ROOT)));
         if (destination.layout() == Layout.KEYED) {
-            streamOptions.put("partitioned-by", feed.findKeyColumn().map(key -> key.column().name()).orElse("symbol"));
+            streamOptions.put(
+                    "partitioned-by",
+                    feed.findKeyColumn().map(key -> key.column().name()).orElse("symbol"));
         }
         Map<String, String> queryOptions = new TreeMap<>();
         if (queryStart != null) {

@@ -1,8 +1,8 @@
 package io.bullpen.cli.bench;
 
-import io.bullpen.generator.options.Layout;
 import io.bullpen.benchmark.graph.GraphBenchmark;
 import io.bullpen.cli.common.Installation;
+import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.plan.table.DataFormat;
 import java.io.IOException;
@@ -87,7 +87,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 format,
                 partitioning,
                 symbolCount,
-                hotShare, Layout.parse(layout), splitsKeys,
+                hotShare,
+                Layout.parse(layout),
+                splitsKeys,
                 omitsStatistics,
                 taskCount,
                 rate,

@@ -63,7 +63,9 @@ public final class FeedArguments {
         return new FeedOptions(
                 seed,
                 schedule.buildSchedule(),
-                columns.isEmpty() ? trades.readSymbols(workloadDirectory) : SymbolMix.ofHotInterval(trades.getHotInterval()),
+                columns.isEmpty()
+                        ? trades.readSymbols(workloadDirectory)
+                        : SymbolMix.ofHotInterval(trades.getHotInterval()),
                 trades.buildModel(),
                 schedule.buildDisorder(),
                 destination,

@@ -1,12 +1,12 @@
 package io.bullpen.benchmark.graph;
 
-import io.bullpen.generator.options.Layout;
 import io.bullpen.benchmark.Workload;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.generator.MemoryFeed;
 import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
+import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -45,7 +45,8 @@ public final class GraphBenchmark {
             @Nullable String partitioning,
             int symbolCount,
             double hotShare,
-            Layout layout, boolean splitsKeys,
+            Layout layout,
+            boolean splitsKeys,
             boolean omitsStatistics,
             int taskCount,
             long rate,
@@ -119,7 +120,12 @@ public final class GraphBenchmark {
                 Schedule.ofPreloaded(settings.rate(), getDuration()),
                 symbols,
                 columns,
-                Destination.of(Destination.DEFAULT.topic(), Destination.DEFAULT.partitionCount(), settings.layout(), DataFormat.AVRO), toTimeNanos(0));
+                Destination.of(
+                        Destination.DEFAULT.topic(),
+                        Destination.DEFAULT.partitionCount(),
+                        settings.layout(),
+                        DataFormat.AVRO),
+                toTimeNanos(0));
     }
 
     private GraphTotals runSteps(PlannedWorkload workload, GraphTasks tasks, MemoryFeed feed) {

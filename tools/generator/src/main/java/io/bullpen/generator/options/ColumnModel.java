@@ -57,7 +57,10 @@ public record ColumnModel(Column column, double min, double max, double skew, do
     }
 
     boolean canBeKey() {
-        return List.of(SqlType.VARCHAR, SqlType.INT, SqlType.BIGINT).contains(column.type()) && skew > 0 && nullShare == 0 && max - min <= MAX_STRING_COUNT;
+        return List.of(SqlType.VARCHAR, SqlType.INT, SqlType.BIGINT).contains(column.type())
+                && skew > 0
+                && nullShare == 0
+                && max - min <= MAX_STRING_COUNT;
     }
 
     private static ColumnModel createDefault(Column column) {

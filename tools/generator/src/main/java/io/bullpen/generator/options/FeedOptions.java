@@ -1,7 +1,7 @@
 package io.bullpen.generator.options;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Everything that determines a feed. Instances of one feed differ only in {@code parallelism}.
@@ -31,10 +31,15 @@ public record FeedOptions(
     public FeedOptions {
         columns = List.copyOf(columns);
         if (!columns.isEmpty() && destination.layout() == Layout.BY_VENUE) {
-            throw new IllegalArgumentException("The layout by-venue needs the columns of the trades table; use scattered, keyed or uneven");
+            throw new IllegalArgumentException(
+                    "The layout by-venue needs the columns of the trades table; use scattered, keyed or uneven");
         }
-        if (!columns.isEmpty() && columns.stream().noneMatch(ColumnModel::canBeKey) && (destination.layout() == Layout.KEYED || !symbols.hotInterval().isZero())) {
-            throw new IllegalArgumentException("The layout keyed and a hot interval need a key column; give a VARCHAR, INT or BIGINT column a skew, no NULLs and at most 1,000,000 values");
+        if (!columns.isEmpty()
+                && columns.stream().noneMatch(ColumnModel::canBeKey)
+                && (destination.layout() == Layout.KEYED
+                        || !symbols.hotInterval().isZero())) {
+            throw new IllegalArgumentException(
+                    "The layout keyed and a hot interval need a key column; give a VARCHAR, INT or BIGINT column a skew, no NULLs and at most 1,000,000 values");
         }
         Ranges.checkRange("instance count", parallelism.instanceCount(), 1, destination.partitionCount());
         if (parallelism.instanceCount() > 1 && schedule.start() == null) {
