@@ -16,7 +16,8 @@ final class BatchKeys {
     private final BatchScope scope;
     private final BoundColumns columns;
     private final Supplier<int[]> idBuffer;
-    private final Supplier<Lookup> currentLookup;
+    private final Supplier<IdRuns> runs;
+private final Supplier<Lookup> currentLookup;
     private Lookup latestLookup = new Lookup(false);
 
     /** The use of one batch. */
@@ -35,7 +36,9 @@ final class BatchKeys {
         this.scope = scope;
         columns = new BoundColumns(keys, scope);
         idBuffer = scope.getBorrower().bindIndexArray();
-        currentLookup = scope.cachePerBatch(() -> {
+        Supplier<IdRuns> runBuffer = scope.getBorrower().bindBuffer(IdRuns.class, IdRuns::new);
+runs = scope.cachePerBatch(() -> { runBuffer.get().findRuns(idBuffer.get(), scope.getRowCount()); return runBuffer.get(); });
+currentLookup = scope.cachePerBatch(() -> {
             latestLookup = new Lookup(latestLookup.dense);
             return latestLookup;
         });
@@ -64,6 +67,8 @@ final class BatchKeys {
             table.internKeys(columns.readVectors(), scope.getRowCount(), idBuffer.get());
             lookup.table = table;
         }
-        return idBuffer.get();
-    }
+        return idBuffer.get(); }
+
+/** Returns the runs of {@link #readKeyIds}, which must have been called in this batch. */
+IdRuns readRuns() { return runs.get(); }
 }

@@ -1,4 +1,6 @@
 package io.bullpen.runtime.window;
+import io.bullpen.runtime.window.aggregate.GroupedRuns;
+import io.bullpen.runtime.Origin;
 
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -15,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the group of each input row from its key and time, and passes the rows to the aggregates. */
 final class RowGrouper {
-    private static final int CACHED_PANE_COUNT = 8;
+    /** The end of a run costs a mispredicted branch, which is about what its loop saves on this many rows. */
+private static final int MIN_MEAN_RUN_LENGTH = 6;
+
+private static final int CACHED_PANE_COUNT = 8;
 
     private final PaneTable table;
     private final AggregateTable.Input input;
@@ -24,7 +29,9 @@ final class RowGrouper {
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
-    private final Supplier<int[]> earlierRowBuffer;
+    private final Supplier<int[]> runStartBuffer;
+private final Supplier<int[]> firstRowBuffer;
+private final Supplier<int[]> earlierRowBuffer;
     private final Supplier<int[]> laterRowBuffer;
 
     /** Creates a grouper for the batches of {@code binder}, on which {@code input} is also bound. */
@@ -36,7 +43,9 @@ final class RowGrouper {
         borrower = binder.getPool().createBorrower();
         keyIdBuffer = borrower.bindIndexArray();
         groupBuffer = borrower.bindIndexArray();
-        earlierRowBuffer = borrower.bindIndexArray();
+        runStartBuffer = borrower.bindIndexArray();
+firstRowBuffer = borrower.bindIndexArray();
+earlierRowBuffer = borrower.bindIndexArray();
         laterRowBuffer = borrower.bindIndexArray();
     }
 
@@ -46,8 +55,26 @@ final class RowGrouper {
         addRows(keyIds, RowMask.listAllRows(), rowCount);
     }
 
-    /** Adds the first {@code count} of {@code rows}, which index {@code keyIds}. A step within one pane reads no times. */
-    void addRows(int[] keyIds, int[] rows, int count) {
+    /** Adds the rows that {@code selection} has of a batch with the given key IDs and their runs. */
+void addSelection(int[] keyIds, IdRuns runs, Origin selection) {
+if (runs.getCount() * MIN_MEAN_RUN_LENGTH <= selection.readRowCount() && table.getStepFirstPaneIndex() == table.getStepLastPaneIndex()) {
+addRuns(keyIds, runs, selection);
+} else { addRows(keyIds, selection.readRows(), selection.readRowCount()); }
+}
+
+private void addRuns(int[] keyIds, IdRuns runs, Origin selection) {
+int[] rows = selection.readRows();
+int[] starts = runStartBuffer.get();
+int runCount = runs.selectRuns(selection.readMask(), selection.readRowCount(), starts);
+var firstRows = new GroupedRows(firstRowBuffer.get(), groupBuffer.get(), runCount);
+for (int run = 0; run < runCount; run++) { firstRows.rows()[run] = rows[starts[run]]; }
+table.assignGroups(table.getOrCreatePane(table.getStepFirstPaneIndex()), keyIds, firstRows);
+input.addRuns(new GroupedRuns(rows, starts, firstRows.groups(), runCount));
+borrower.returnBuffers();
+}
+
+/** Adds the first {@code count} of {@code rows}, which index {@code keyIds}. A step within one pane reads no times. */
+    private void addRows(int[] keyIds, int[] rows, int count) {
         long firstIndex = table.getStepFirstPaneIndex();
         if (table.getStepLastPaneIndex() == firstIndex) {
             addToPane(firstIndex, keyIds, rows, count);

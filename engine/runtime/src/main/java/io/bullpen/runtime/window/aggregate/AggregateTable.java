@@ -139,7 +139,13 @@ public final class AggregateTable {
     private Input bindInput(InputKind kind, InputBinder binder) {
         BatchAdder adder = new BatchAdder(store, kind, accumulators);
         BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
-        return batch -> adder.addBatch(columns.readVectors(), batch);
+        return new Input() {
+@Override
+public void addRows(GroupedRows batch) { adder.addBatch(columns.readVectors(), batch); }
+
+@Override
+public void addRuns(GroupedRuns runs) { adder.addRuns(columns.readVectors(), runs); }
+};
     }
 
     private BatchAdder createMerger(Scope scope) {
@@ -156,6 +162,8 @@ public final class AggregateTable {
     public interface Input {
         /** Adds rows of the current batch to their groups. */
         void addRows(GroupedRows batch);
+
+default void addRuns(GroupedRuns runs) { addRows(runs.expandToRows()); }
     }
 
     /** A part of the state of a group. */

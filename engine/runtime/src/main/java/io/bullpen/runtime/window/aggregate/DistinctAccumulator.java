@@ -1,4 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -26,6 +27,9 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     private final GroupObjects<Int2IntOpenHashMap> multiplicities = new GroupObjects<>(
             () -> new Int2IntOpenHashMap(2), counts -> MAP_OVERHEAD_BYTES + counts.size() * MAP_ENTRY_BYTES);
     private final KeyTable values;
+private final ValueIdCache cachedIds = new ValueIdCache();
+private final IntArrayList missedRows = new IntArrayList();
+private final IntArrayList missedGroups = new IntArrayList();
     private final Vector[] selectedValues;
     private final Vector[] decodedValues;
     private int[] valueIds = {};
@@ -38,17 +42,18 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         decodedValues = new Vector[] {new Vector(argument.type())};
     }
 
-    @Override
-    public void addValues(Vector[] inputs, GroupedRows batch) {
-        Vector selected = selectedValues[0];
-        selected.gather(inputs[0], batch.rows(), batch.size());
-        internValues(selectedValues, batch.size());
-        for (int i = 0; i < batch.size(); i++) {
-            if (selected.getMark(i) == Vector.PRESENT) {
-                objects.getOrCreateObject(batch.groups()[i]).add(valueIds[i]);
-            }
-        }
-    }
+@Override
+public void addValues(Vector[] inputs, GroupedRows batch) {
+GroupedRows missed = inputs[0].isWide() ? batch : addCachedValues(inputs[0], batch);
+if (missed.size() == 0) { return; }
+Vector selected = selectedValues[0];
+selected.gather(inputs[0], missed.rows(), missed.size());
+internValues(selectedValues, missed.size());
+for (int i = 0; i < missed.size(); i++) {
+if (selected.getMark(i) == Vector.PRESENT) {
+objects.getOrCreateObject(missed.groups()[i]).add(valueIds[i]);
+if (!inputs[0].isWide()) { cachedIds.putId(selected.getWords()[i], valueIds[i]); }
+}}}
 
     @Override
     void addObject(IdSet target, IdSet source) {
@@ -110,7 +115,25 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         return super.getRetainedBytes() + multiplicities.getRetainedBytes() + values.getRetainedBytes();
     }
 
-    private void internValues(Vector[] input, int valueCount) {
+    /** Adds the values whose IDs are cached, and returns the other present rows. */
+private GroupedRows addCachedValues(Vector input, GroupedRows batch) {
+cachedIds.beginBatch(input);
+missedRows.clear();
+missedGroups.clear();
+long[] words = input.getWords();
+IdSet set = null;
+int group = 0;
+for (int i = 0; i < batch.size(); i++) {
+int row = batch.rows()[i];
+if (input.getMark(row) != Vector.PRESENT) { continue; }
+if (set == null || group != batch.groups()[i]) { group = batch.groups()[i]; set = objects.getOrCreateObject(group); }
+int id = cachedIds.findId(words[row]);
+if (id >= 0) { set.add(id); } else { missedRows.add(row); missedGroups.add(group); }
+}
+return new GroupedRows(missedRows.elements(), missedGroups.elements(), missedRows.size());
+}
+
+private void internValues(Vector[] input, int valueCount) {
         if (values.size() > compactionSize) {
             removeUnusedValues();
         }
@@ -126,6 +149,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
                 .forEach(used::set);
         int[] usedIds = used.stream().toArray();
         values.retainKeys(usedIds, usedIds.length);
+cachedIds.clear();
         IntUnaryOperator newIds = id -> Arrays.binarySearch(usedIds, id);
         objects.updateObjects(set -> set.replaceIds(newIds));
         multiplicities.updateObjects(counts -> {

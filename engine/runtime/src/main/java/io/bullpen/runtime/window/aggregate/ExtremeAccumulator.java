@@ -31,22 +31,19 @@ final class ExtremeAccumulator extends SelectingAccumulator {
         state[index] = Math.max(state[index], word);
     }
 
-    void keepMinimumDouble(long[] state, int index, long word) {
-        state[index] = Double.doubleToRawLongBits(
-                Math.min(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
-    }
+void keepMinimumDouble(long[] state, int index, long word) { long mask = getOrderMask(word); state[index] = Math.min(state[index] ^ mask, word ^ mask) ^ mask; }
 
-    void keepMaximumDouble(long[] state, int index, long word) {
-        state[index] = Double.doubleToRawLongBits(
-                Math.max(Double.longBitsToDouble(state[index]), Double.longBitsToDouble(word)));
-    }
+void keepMaximumDouble(long[] state, int index, long word) { long mask = getOrderMask(word); state[index] = Math.max(state[index] ^ mask, word ^ mask) ^ mask; }
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
         return !store.isPresent(presence, group) || (minimum ? -1L : 1L) * value.compareRow(inputs[0], row, group) > 0;
     }
 
-    private static long getIdentity(AggregateFunction function, SqlType type) {
+    /** After an XOR of both with this mask, the bits of any double compare with {@code word} as their values do. */
+private static long getOrderMask(long word) { return (word >> 63) >>> 1; }
+
+private static long getIdentity(AggregateFunction function, SqlType type) {
         boolean minimum = function == AggregateFunction.MIN;
         if (type.kind() == TypeKind.DOUBLE) {
             return Double.doubleToRawLongBits(minimum ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
