@@ -3,22 +3,50 @@ package io.bullpen.runtime.window;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntIterators;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps key IDs to groups. An array holds the low IDs and a hash map the others. The array grows only in proportion to
- * the number of groups, so a step over many nearly empty panes stays cheap.
+ * Maps key IDs to groups, and lists them in the order in which they were added. An array holds the low IDs, which frequent keys
+ * tend to have, and a hash map the others. The array is sized in proportion to the number of groups, so a step over many
+ * nearly empty panes stays cheap.
  */
 final class GroupIndex {
     private static final long MAX_SLOTS_PER_GROUP = 32;
     private static final long SPARSE_ENTRY_BYTES = 16;
 
-    private final BitSet denseKeys = new BitSet();
-    private int[] denseGroups = IntArrays.EMPTY_ARRAY;
+    /** An emptied index frees its arrays if they are this many times larger than its last contents needed. */
+    private static final long MAX_EXCESS_FACTOR = 4;
+
+    private int[] denseGroups = {};
     private @Nullable Int2IntOpenHashMap sparseGroups;
+    private int[] keyIds = {};
+    private int[] groups = {};
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    /** Returns an array that starts with the {@link #size} groups. */
+    int[] getGroups() {
+        return groups;
+    }
+
+    int[] listKeys() {
+        return Arrays.copyOf(keyIds, size);
+    }
+
+    List<GroupBatch> listBatches() {
+        List<GroupBatch> batches = new ArrayList<>();
+        for (int start = 0; start < size; start += GroupBatch.CAPACITY) {
+            int end = Math.min(start + GroupBatch.CAPACITY, size);
+            batches.add(new GroupBatch(Arrays.copyOfRange(keyIds, start, end), Arrays.copyOfRange(groups, start, end)));
+        }
+        return batches;
+    }
 
     /** Returns the group of the key, or {@link AggregateTable#EMPTY_GROUP}. */
     int findGroup(int keyId) {
@@ -28,46 +56,61 @@ final class GroupIndex {
         return sparseGroups == null ? AggregateTable.EMPTY_GROUP : sparseGroups.get(keyId);
     }
 
-    void putGroup(int keyId, int group) {
+    /** Is {@link #findGroup} without the hash map, so that a loop over it has no call. */
+    int findDenseGroup(int keyId) {
+        return keyId < denseGroups.length ? denseGroups[keyId] : AggregateTable.EMPTY_GROUP;
+    }
+
+    void addGroup(int keyId, int group) {
+        if (size == keyIds.length) {
+            keyIds = IntArrays.grow(keyIds, size + 1);
+            groups = Arrays.copyOf(groups, keyIds.length);
+        }
+        keyIds[size] = keyId;
+        groups[size++] = group;
+        putEntry(keyId, group);
+    }
+
+    /** Prepares for up to {@code addedCount} more groups, whose key IDs are below {@code keyCount}. */
+    void reserveKeys(int keyCount, int addedCount) {
+        int slotCount = (int) Math.min(keyCount, MAX_SLOTS_PER_GROUP * ((long) size + addedCount));
+        if (slotCount <= denseGroups.length) {
+            return;
+        }
+        denseGroups = IntArrays.grow(denseGroups, slotCount);
+        Int2IntOpenHashMap previous = sparseGroups;
+        if (previous != null) {
+            sparseGroups = denseGroups.length < keyCount ? new Int2IntOpenHashMap(previous.size()) : null;
+            previous.int2IntEntrySet().fastForEach(entry -> putEntry(entry.getIntKey(), entry.getIntValue()));
+        }
+    }
+
+    void clear() {
+        if (denseGroups.length > MAX_EXCESS_FACTOR * MAX_SLOTS_PER_GROUP * size) {
+            denseGroups = IntArrays.EMPTY_ARRAY;
+        }
+        if (keyIds.length > MAX_EXCESS_FACTOR * size) {
+            keyIds = IntArrays.EMPTY_ARRAY;
+            groups = IntArrays.EMPTY_ARRAY;
+        }
+        Arrays.fill(denseGroups, AggregateTable.EMPTY_GROUP);
+        sparseGroups = null;
+        size = 0;
+    }
+
+    long getRetainedBytes() {
+        return ((long) denseGroups.length + keyIds.length + groups.length) * Integer.BYTES
+                + (sparseGroups == null ? 0 : sparseGroups.size() * SPARSE_ENTRY_BYTES);
+    }
+
+    private void putEntry(int keyId, int group) {
         if (keyId < denseGroups.length) {
             denseGroups[keyId] = group;
-            denseKeys.set(keyId);
             return;
         }
         if (sparseGroups == null) {
             sparseGroups = new Int2IntOpenHashMap(2);
         }
         sparseGroups.put(keyId, group);
-    }
-
-    /** Prepares for about {@code groupCount} groups in all, whose key IDs are below {@code keyCount}. */
-    void reserveKeys(int keyCount, int groupCount) {
-        if (keyCount <= denseGroups.length || keyCount > MAX_SLOTS_PER_GROUP * groupCount) {
-            return;
-        }
-        denseGroups = IntArrays.grow(denseGroups, keyCount);
-        if (sparseGroups != null) {
-            sparseGroups.int2IntEntrySet().fastForEach(entry -> putGroup(entry.getIntKey(), entry.getIntValue()));
-            sparseGroups = null;
-        }
-    }
-
-    /** Writes all key IDs in ascending order to {@code keyIds} from {@code start}, and returns the index after them. */
-    int listKeys(int[] keyIds, int start) {
-        int end = start;
-        for (int keyId = denseKeys.nextSetBit(0); keyId >= 0; keyId = denseKeys.nextSetBit(keyId + 1)) {
-            keyIds[end++] = keyId;
-        }
-        if (sparseGroups == null) {
-            return end;
-        }
-        int sparseCount = IntIterators.unwrap(sparseGroups.keySet().iterator(), keyIds, end, sparseGroups.size());
-        Arrays.sort(keyIds, end, end + sparseCount);
-        return end + sparseCount;
-    }
-
-    long getRetainedBytes() {
-        return (long) denseGroups.length * Integer.BYTES
-                + (sparseGroups == null ? 0 : sparseGroups.size() * SPARSE_ENTRY_BYTES);
     }
 }

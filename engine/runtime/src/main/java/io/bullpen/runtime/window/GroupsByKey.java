@@ -35,7 +35,7 @@ final class GroupsByKey implements StatefulOperator.KeyList {
         keys = table.getKeys();
         panes = List.copyOf(table.getPanes());
         starts = new int[keys.size() + 1];
-        panes.forEach(pane -> pane.listKeys().forEach((int keyId) -> starts[keyId]++));
+        panes.forEach(pane -> Arrays.stream(pane.listKeys()).forEach(keyId -> starts[keyId]++));
         keyIds = IntStream.range(0, keys.size())
                 .filter(keyId -> starts[keyId] > 0)
                 .toArray();
@@ -44,7 +44,7 @@ final class GroupsByKey implements StatefulOperator.KeyList {
         }
         paneRanks = new int[starts[keys.size()]];
         for (int rank = 0; rank < panes.size(); rank++) {
-            for (int keyId : panes.get(rank).listKeys().toIntArray()) {
+            for (int keyId : panes.get(rank).listKeys()) {
                 paneRanks[--starts[keyId]] = rank;
             }
         }
@@ -78,7 +78,7 @@ final class GroupsByKey implements StatefulOperator.KeyList {
             Pane pane = panes.get(rank);
             int[] batchKeyIds = paneKeyIds.toIntArray();
             paneIndexes.add(pane.getIndex());
-            batches.add(new GroupBatch(batchKeyIds, pane.findGroups(batchKeyIds, batchKeyIds.length)));
+            batches.add(new GroupBatch(batchKeyIds, Arrays.stream(batchKeyIds).map(pane::findGroup).toArray()));
         });
         snapshots.writeGroups(target, emittedIndex, paneIndexes.toLongArray(), batches);
     }

@@ -7,7 +7,7 @@ import io.bullpen.plan.expression.Window;
  * {@link TwoStackAssembler}, and no memory between windows.
  */
 final class MergingAssembler extends HopAssembler {
-    private Pane.Layout layout = Pane.Layout.EMPTY;
+    
 
     MergingAssembler(Window window, PaneTable table) {
         super(window, table);
@@ -15,12 +15,12 @@ final class MergingAssembler extends HopAssembler {
 
     @Override
     void emitWindow(long startIndex, long endIndex, WindowConsumer consumer) {
-        Pane total = table.createDetachedPane(startIndex, layout);
+        Pane total = table.createDetachedPane(startIndex);
         for (Pane pane : table.listPanes(startIndex, endIndex)) {
             pane.listBatches().forEach(batch -> table.mergeGroups(batch, total));
         }
         total.listBatches().forEach(batch -> consumer.acceptGroups(batch, startIndex, endIndex));
-        layout = total.releaseGroups();
+        table.releaseDetachedPane(total);
     }
 
     @Override

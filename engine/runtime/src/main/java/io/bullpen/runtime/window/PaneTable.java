@@ -20,8 +20,8 @@ final class PaneTable {
     private KeyTable keys;
     private long paneBytes;
 
-    /** That of the last removed pane. Only one pane gets it, because a step may create thousands. */
-    private Pane.Layout nextLayout = Pane.Layout.EMPTY;
+    /** The emptied index of the last released pane, whose arrays the next pane reuses. */
+private GroupIndex spareIndex = new GroupIndex();
 
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
@@ -104,21 +104,20 @@ final class PaneTable {
     Pane getOrCreatePane(long paneIndex) {
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
-            pane = createDetachedPane(paneIndex, nextLayout);
-            nextLayout = Pane.Layout.EMPTY;
+            pane = createDetachedPane(paneIndex);
             panes.put(paneIndex, pane);
         }
         return pane;
     }
 
-    /** Returns a pane that is not among {@link #getPanes}. The caller releases its groups. */
-    Pane createDetachedPane(long paneIndex, Pane.Layout layout) {
-        return new Pane(paneIndex, aggregates, layout, change -> paneBytes += change);
-    }
+/** Returns a pane that is not among {@link #getPanes}. */
+Pane createDetachedPane(long paneIndex) { Pane pane = new Pane(paneIndex, aggregates, spareIndex, change -> paneBytes += change); spareIndex = new GroupIndex(); return pane; }
+
+void releaseDetachedPane(Pane pane) { spareIndex = pane.releaseGroups(); }
 
     void removePane(Pane pane) {
         panes.remove(pane.getIndex());
-        nextLayout = pane.releaseGroups();
+        releaseDetachedPane(pane);
     }
 
     /** Moves the keys that are in a pane to the shared table if that was replaced, and returns true if so. */
@@ -141,6 +140,6 @@ final class PaneTable {
     }
 
     long getOwnedBytes() {
-        return aggregates.getRetainedBytes() + paneBytes;
+        return aggregates.getRetainedBytes() + paneBytes + spareIndex.getRetainedBytes();
     }
 }

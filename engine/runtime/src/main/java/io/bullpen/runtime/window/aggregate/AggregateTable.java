@@ -51,22 +51,16 @@ public final class AggregateTable {
         return store.allocateGroup();
     }
 
-    /** Allocates consecutive groups, and returns the first. */
-    public int allocateGroups(int groupCount) {
-        return store.allocateGroups(groupCount);
-    }
 
-    /** Releases consecutive groups, each of which is empty or has just been released. */
-    public void releaseEmptyGroups(int firstGroup, int groupCount) {
-        store.releaseEmptyGroups(firstGroup, groupCount);
-    }
+
+
 
     public void releaseGroups(int[] groups, int groupCount) {
         accumulators.forEach(shared -> shared.accumulator().removeObjects(groups, groupCount));
         store.releaseGroups(groups, groupCount);
     }
 
-    /** Returns the largest number of groups that existed at one time. */
+    /** Returns a bound of all groups, which is slightly above the largest number that existed at one time. */
     public int getPeakGroupCount() {
         return store.getPeakGroupCount();
     }

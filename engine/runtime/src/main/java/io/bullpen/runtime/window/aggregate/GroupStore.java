@@ -12,15 +12,22 @@ import java.util.BitSet;
 final class GroupStore {
 
     /** A smaller store has fewer cache lines than a batch has rows. */
-    private static final int MIN_PREFETCHED_WORDS = 1 << 12;
+    private static final int MIN_PREFETCHED_WORDS = 1 << 13;
 
-    private final BitSet usedGroups = new BitSet();
+    private static final int GROWTH_DIVISOR = 64;
+
+/** Keeps the source of {@link #resetGroups} in the L1 cache. */
+private static final int MAX_COPIED_GROUPS = 64;
+
+private final BitSet usedGroups = new BitSet();
     private long[] initialWords = {};
     private long[] words = {};
     private int peakGroupCount;
 
-    /** No group below it is free. */
-    private int searchStart;
+    /** The groups from {@code nextGroup} to before {@code rangeEnd} are free, but already in {@code usedGroups}. No lower group is free. */
+private int nextGroup;
+
+private int rangeEnd;
 
     private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
 
@@ -94,27 +101,10 @@ final class GroupStore {
         return peakGroupCount;
     }
 
-    /** Returns the lowest free group, so that a pane's groups ascend in memory in the order of their creation. */
-    int allocateGroup() {
-        int group = usedGroups.nextClearBit(searchStart);
-        usedGroups.set(group);
-        searchStart = group + 1;
-        appendGroups(group + 1);
-        return group;
-    }
+/** Returns the lowest free group, so that a pane's groups ascend in memory in the order of their creation. */
+int allocateGroup() { if (nextGroup == rangeEnd) { reserveFreeRange(); } return nextGroup++; }
 
-    /** Allocates the lowest free range of {@code groupCount} groups, and returns its first. */
-    int allocateGroups(int groupCount) {
-        int first = usedGroups.nextClearBit(searchStart);
-        for (int end = usedGroups.nextSetBit(first);
-                end >= 0 && end - first < groupCount;
-                end = usedGroups.nextSetBit(first)) {
-            first = usedGroups.nextClearBit(end);
-        }
-        usedGroups.set(first, first + groupCount);
-        appendGroups(first + groupCount);
-        return first;
-    }
+
 
     /**
      * Loads both ends of each of {@code groups}. Java has no prefetch instruction, but the misses of a loop without
@@ -137,32 +127,43 @@ final class GroupStore {
         System.arraycopy(initialWords, 0, words, group * initialWords.length, initialWords.length);
     }
 
-    /** Empties the groups now, while they are still in the cache. */
-    void releaseGroups(int[] groups, int groupCount) {
-        for (int i = 0; i < groupCount; i++) {
-            resetGroup(groups[i]);
-        }
-        for (int start = 0, end = 1; end <= groupCount; end++) {
-            if (end == groupCount || groups[end] != groups[end - 1] + 1) {
-                releaseEmptyGroups(groups[start], end - start);
-                start = end;
-            }
-        }
-    }
+void releaseGroups(int[] groups, int groupCount) {
+usedGroups.clear(nextGroup, rangeEnd);
+for (int start = 0, end = 1; end <= groupCount; end++) {
+if (end == groupCount || groups[end] != groups[end - 1] + 1) {
+resetGroups(groups[start], end - start);
+usedGroups.clear(groups[start], groups[end - 1] + 1);
+nextGroup = Math.min(nextGroup, groups[start]);
+start = end; } }
+rangeEnd = nextGroup;
+}
 
-    void releaseEmptyGroups(int firstGroup, int groupCount) {
-        usedGroups.clear(firstGroup, firstGroup + groupCount);
-        searchStart = Math.min(searchStart, firstGroup);
-    }
+
 
     long getRetainedBytes() {
-        return (long) words.length * Long.BYTES + usedGroups.size() / Byte.SIZE;
-    }
+        return (long) words.length * Long.BYTES + usedGroups.size() / Byte.SIZE; }
 
-    private void appendGroups(int minGroupCount) {
-        words = LongArrays.grow(words, Math.multiplyExact(minGroupCount, getStride()));
-        while (peakGroupCount < minGroupCount) {
-            resetGroup(peakGroupCount++);
-        }
-    }
+private void reserveFreeRange() {
+nextGroup = usedGroups.nextClearBit(nextGroup);
+if (nextGroup == peakGroupCount) {
+peakGroupCount += 1 + peakGroupCount / GROWTH_DIVISOR;
+words = LongArrays.grow(words, Math.multiplyExact(peakGroupCount, getStride()));
+resetGroups(nextGroup, peakGroupCount - nextGroup);
+}
+int nextUsed = usedGroups.nextSetBit(nextGroup);
+rangeEnd = nextUsed < 0 ? peakGroupCount : nextUsed;
+usedGroups.set(nextGroup, rangeEnd);
+}
+
+/** Copies ever more of the groups that it has already reset. */
+private void resetGroups(int firstGroup, int groupCount) {
+resetGroup(firstGroup);
+int stride = getStride();
+for (int done = 1; done < groupCount; ) {
+int count = Math.min(Math.min(done, MAX_COPIED_GROUPS), groupCount - done);
+System.arraycopy(words, firstGroup * stride, words, (firstGroup + done) * stride, count * stride);
+done += count; }
+}
+
+
 }
