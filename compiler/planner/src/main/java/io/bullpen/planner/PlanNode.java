@@ -51,7 +51,9 @@ final class PlanNode {
         return exchanges;
     }
 
-    boolean hasChild(PhysicalOperator stateless) {
+    int countConsumers() { return children.size(); }
+
+boolean hasChild(PhysicalOperator stateless) {
         return children.containsKey(deriveChildId(stateless));
     }
 

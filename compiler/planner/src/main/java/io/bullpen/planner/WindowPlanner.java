@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class WindowPlanner {
-    private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
+    /** So many consumers probably read the columns that another one needs, and share some of its expressions. */
+private static final int MIN_SHARING_CONSUMERS = 8;
+
+private static final Comparator<PlanNode> BY_CONSUMER_COUNT = Comparator.comparingInt(PlanNode::countConsumers);
+
+private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
     private final Map<String, SharedPane> panesById = new HashMap<>();
 
     /** The panes from which other aggregations may be derived, by their keys and then by the rows that they cover. */
@@ -103,8 +108,11 @@ final class WindowPlanner {
                 matches.add(new PaneMatch(pane, keys, split.after()));
             }
         });
-        return matches.stream()
-                .filter(match -> match.determinesKeys(segment.input().keys()))
+        // Rows that are exchanged anyway cost less than partial aggregates that need an exchange of their own.
+Routing placement = segment.input().placement();
+boolean rowsArePlaced = findExchange(source, placement).isPresent();
+return matches.stream().filter(match -> match.determinesKeys(segment.input().keys()))
+.filter(match -> !rowsArePlaced || match.keys.equals(segment.keys()) || placement.equals(match.pane.getNode().getProvided().routing()))
                 .min(Comparator.comparing((PaneMatch match) -> !match.keys.equals(segment.keys()))
                         .thenComparingInt(match -> match.remaining.joins().size())
                         .thenComparingInt(match -> match.keys.keys().size()));
@@ -125,27 +133,23 @@ final class WindowPlanner {
         return new PaneMatch(pane, segment.keys(), split.after());
     }
 
-    /**
-     * Returns {@code source} or one of its existing exchanges: preferably one after which the partial aggregates need
-     * not move, then one that routes by some of the keys, so that a group has one partial aggregate, and otherwise one after which the first operator of {@code pipeline} already runs.
-     */
-    private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Routing placement) {
-        List<PhysicalOperator> operators = pipeline.listOperators();
-        Stream<PlanNode> placed = source.getExchanges().stream()
-                .filter(exchange -> !placement.keys().isEmpty()
-                        && placement.equals(exchange.getProvided().routing()));
-        Stream<PlanNode> grouped = source.getExchanges().stream()
-                .filter(exchange -> exchange.getProvided()
-                        .findGrouping(placement.keys())
-                        .filter(Routing.ByHash.class::isInstance)
-                        .isPresent());
-        Stream<PlanNode> filtered = source.getExchanges().stream()
-                .filter(exchange -> !operators.isEmpty() && exchange.hasChild(operators.getFirst()));
-        return Stream.of(placed, grouped, filtered)
-                .flatMap(Function.identity())
-                .findFirst()
-                .orElse(source);
-    }
+/**
+ * Returns {@code source} or one of its existing exchanges: preferably one after which the partial aggregates need
+ * not move, then one that routes by some of the keys, so that a group has one partial aggregate, and otherwise the one
+ * with the most filters. Predicates, joins, arguments and key IDs are computed once for all operators at one location.
+ */
+private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Routing placement) {
+List<PhysicalOperator> operators = pipeline.listOperators();
+Stream<PlanNode> grouped = source.getExchanges().stream()
+.filter(exchange -> exchange.getProvided().findGrouping(placement.keys()).filter(Routing.ByHash.class::isInstance).isPresent());
+Stream<PlanNode> filtered = source.getExchanges().stream()
+.filter(exchange -> exchange.countConsumers() >= MIN_SHARING_CONSUMERS || (!operators.isEmpty() && exchange.hasChild(operators.getFirst())));
+return findExchange(source, placement).or(() -> grouped.max(BY_CONSUMER_COUNT)).or(() -> filtered.max(BY_CONSUMER_COUNT)).orElse(source);
+}
+
+private static Optional<PlanNode> findExchange(PlanNode source, Routing placement) {
+return source.getExchanges().stream().filter(exchange -> !placement.keys().isEmpty() && placement.equals(exchange.getProvided().routing())).findFirst();
+}
 
     private static RowPipeline.Split splitPipeline(Segment.Aggregate segment, GroupKeys paneKeys) {
         return segment.input()
