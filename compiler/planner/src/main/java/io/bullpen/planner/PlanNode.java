@@ -51,9 +51,11 @@ final class PlanNode {
         return exchanges;
     }
 
-    int countConsumers() { return children.size(); }
+    int countConsumers() {
+        return children.size();
+    }
 
-boolean hasChild(PhysicalOperator stateless) {
+    boolean hasChild(PhysicalOperator stateless) {
         return children.containsKey(deriveChildId(stateless));
     }
 

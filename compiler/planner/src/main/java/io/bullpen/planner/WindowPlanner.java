@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowPlanner {
     /** So many consumers probably read the columns that another one needs, and share some of its expressions. */
-private static final int MIN_SHARING_CONSUMERS = 8;
+    private static final int MIN_SHARING_CONSUMERS = 8;
 
-private static final Comparator<PlanNode> BY_CONSUMER_COUNT = Comparator.comparingInt(PlanNode::countConsumers);
+    private static final Comparator<PlanNode> BY_CONSUMER_COUNT = Comparator.comparingInt(PlanNode::countConsumers);
 
-private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
+    private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
     private final Map<String, SharedPane> panesById = new HashMap<>();
 
     /** The panes from which other aggregations may be derived, by their keys and then by the rows that they cover. */
@@ -109,10 +108,13 @@ private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
             }
         });
         // Rows that are exchanged anyway cost less than partial aggregates that need an exchange of their own.
-Routing placement = segment.input().placement();
-boolean rowsArePlaced = findExchange(source, placement).isPresent();
-return matches.stream().filter(match -> match.determinesKeys(segment.input().keys()))
-.filter(match -> !rowsArePlaced || match.keys.equals(segment.keys()) || placement.equals(match.pane.getNode().getProvided().routing()))
+        Routing placement = segment.input().placement();
+        boolean rowsArePlaced = findExchange(source, placement).isPresent();
+        return matches.stream()
+                .filter(match -> match.determinesKeys(segment.input().keys()))
+                .filter(match -> !rowsArePlaced
+                        || match.keys.equals(segment.keys())
+                        || placement.equals(match.pane.getNode().getProvided().routing()))
                 .min(Comparator.comparing((PaneMatch match) -> !match.keys.equals(segment.keys()))
                         .thenComparingInt(match -> match.remaining.joins().size())
                         .thenComparingInt(match -> match.keys.keys().size()));
@@ -133,23 +135,33 @@ return matches.stream().filter(match -> match.determinesKeys(segment.input().key
         return new PaneMatch(pane, segment.keys(), split.after());
     }
 
-/**
- * Returns {@code source} or one of its existing exchanges: preferably one after which the partial aggregates need
- * not move, then one that routes by some of the keys, so that a group has one partial aggregate, and otherwise the one
- * with the most filters. Predicates, joins, arguments and key IDs are computed once for all operators at one location.
- */
-private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Routing placement) {
-List<PhysicalOperator> operators = pipeline.listOperators();
-Stream<PlanNode> grouped = source.getExchanges().stream()
-.filter(exchange -> exchange.getProvided().findGrouping(placement.keys()).filter(Routing.ByHash.class::isInstance).isPresent());
-Stream<PlanNode> filtered = source.getExchanges().stream()
-.filter(exchange -> exchange.countConsumers() >= MIN_SHARING_CONSUMERS || (!operators.isEmpty() && exchange.hasChild(operators.getFirst())));
-return findExchange(source, placement).or(() -> grouped.max(BY_CONSUMER_COUNT)).or(() -> filtered.max(BY_CONSUMER_COUNT)).orElse(source);
-}
+    /**
+     * Returns {@code source} or one of its existing exchanges: preferably one after which the partial aggregates need
+     * not move, then one that routes by some of the keys, so that a group has one partial aggregate, and otherwise the one
+     * with the most filters. Predicates, joins, arguments and key IDs are computed once for all operators at one location.
+     */
+    private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Routing placement) {
+        List<PhysicalOperator> operators = pipeline.listOperators();
+        Stream<PlanNode> grouped = source.getExchanges().stream()
+                .filter(exchange -> exchange.getProvided()
+                        .findGrouping(placement.keys())
+                        .filter(Routing.ByHash.class::isInstance)
+                        .isPresent());
+        Stream<PlanNode> filtered = source.getExchanges().stream()
+                .filter(exchange -> exchange.countConsumers() >= MIN_SHARING_CONSUMERS
+                        || (!operators.isEmpty() && exchange.hasChild(operators.getFirst())));
+        return findExchange(source, placement)
+                .or(() -> grouped.max(BY_CONSUMER_COUNT))
+                .or(() -> filtered.max(BY_CONSUMER_COUNT))
+                .orElse(source);
+    }
 
-private static Optional<PlanNode> findExchange(PlanNode source, Routing placement) {
-return source.getExchanges().stream().filter(exchange -> !placement.keys().isEmpty() && placement.equals(exchange.getProvided().routing())).findFirst();
-}
+    private static Optional<PlanNode> findExchange(PlanNode source, Routing placement) {
+        return source.getExchanges().stream()
+                .filter(exchange -> !placement.keys().isEmpty()
+                        && placement.equals(exchange.getProvided().routing()))
+                .findFirst();
+    }
 
     private static RowPipeline.Split splitPipeline(Segment.Aggregate segment, GroupKeys paneKeys) {
         return segment.input()

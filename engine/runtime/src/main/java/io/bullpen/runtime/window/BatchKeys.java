@@ -17,7 +17,7 @@ final class BatchKeys {
     private final BoundColumns columns;
     private final Supplier<int[]> idBuffer;
     private final Supplier<IdRuns> runs;
-private final Supplier<Lookup> currentLookup;
+    private final Supplier<Lookup> currentLookup;
     private Lookup latestLookup = new Lookup(false);
 
     /** The use of one batch. */
@@ -37,8 +37,11 @@ private final Supplier<Lookup> currentLookup;
         columns = new BoundColumns(keys, scope);
         idBuffer = scope.getBorrower().bindIndexArray();
         Supplier<IdRuns> runBuffer = scope.getBorrower().bindBuffer(IdRuns.class, IdRuns::new);
-runs = scope.cachePerBatch(() -> { runBuffer.get().findRuns(idBuffer.get(), scope.getRowCount()); return runBuffer.get(); });
-currentLookup = scope.cachePerBatch(() -> {
+        runs = scope.cachePerBatch(() -> {
+            runBuffer.get().findRuns(idBuffer.get(), scope.getRowCount());
+            return runBuffer.get();
+        });
+        currentLookup = scope.cachePerBatch(() -> {
             latestLookup = new Lookup(latestLookup.dense);
             return latestLookup;
         });
@@ -67,8 +70,11 @@ currentLookup = scope.cachePerBatch(() -> {
             table.internKeys(columns.readVectors(), scope.getRowCount(), idBuffer.get());
             lookup.table = table;
         }
-        return idBuffer.get(); }
+        return idBuffer.get();
+    }
 
-/** Returns the runs of {@link #readKeyIds}, which must have been called in this batch. */
-IdRuns readRuns() { return runs.get(); }
+    /** Returns the runs of {@link #readKeyIds}, which must have been called in this batch. */
+    IdRuns readRuns() {
+        return runs.get();
+    }
 }

@@ -78,7 +78,8 @@ final class GroupsByKey implements StatefulOperator.KeyList {
             Pane pane = panes.get(rank);
             int[] batchKeyIds = paneKeyIds.toIntArray();
             paneIndexes.add(pane.getIndex());
-            batches.add(new GroupBatch(batchKeyIds, Arrays.stream(batchKeyIds).map(pane::findGroup).toArray()));
+            batches.add(new GroupBatch(
+                    batchKeyIds, Arrays.stream(batchKeyIds).map(pane::findGroup).toArray()));
         });
         snapshots.writeGroups(target, emittedIndex, paneIndexes.toLongArray(), batches);
     }

@@ -7,7 +7,6 @@ import io.bullpen.plan.expression.Window;
  * {@link TwoStackAssembler}, and no memory between windows.
  */
 final class MergingAssembler extends HopAssembler {
-    
 
     MergingAssembler(Window window, PaneTable table) {
         super(window, table);

@@ -33,9 +33,15 @@ public final class PaneAggregateOperator extends PaneOperator {
         aggregates.getPartialVectors().forEach(output::exposeVector);
     }
 
-@Override
-public void acceptBatch(int rowCount) {
-if (originKeys.requestRows(rowCount)) { int[] keyIds = originKeys.readKeyIds(table.getKeys()); originRows.addSelection(keyIds, originKeys.readRuns(), origin); } else { copiedRows.addBatch(rowCount); } }
+    @Override
+    public void acceptBatch(int rowCount) {
+        if (originKeys.requestRows(rowCount)) {
+            int[] keyIds = originKeys.readKeyIds(table.getKeys());
+            originRows.addSelection(keyIds, originKeys.readRuns(), origin);
+        } else {
+            copiedRows.addBatch(rowCount);
+        }
+    }
 
     @Override
     void emitCompletedGroups(Step step) {

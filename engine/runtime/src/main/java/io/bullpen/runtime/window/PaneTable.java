@@ -21,7 +21,7 @@ final class PaneTable {
     private long paneBytes;
 
     /** The emptied index of the last released pane, whose arrays the next pane reuses. */
-private GroupIndex spareIndex = new GroupIndex();
+    private GroupIndex spareIndex = new GroupIndex();
 
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
@@ -110,10 +110,16 @@ private GroupIndex spareIndex = new GroupIndex();
         return pane;
     }
 
-/** Returns a pane that is not among {@link #getPanes}. */
-Pane createDetachedPane(long paneIndex) { Pane pane = new Pane(paneIndex, aggregates, spareIndex, change -> paneBytes += change); spareIndex = new GroupIndex(); return pane; }
+    /** Returns a pane that is not among {@link #getPanes}. */
+    Pane createDetachedPane(long paneIndex) {
+        Pane pane = new Pane(paneIndex, aggregates, spareIndex, change -> paneBytes += change);
+        spareIndex = new GroupIndex();
+        return pane;
+    }
 
-void releaseDetachedPane(Pane pane) { spareIndex = pane.releaseGroups(); }
+    void releaseDetachedPane(Pane pane) {
+        spareIndex = pane.releaseGroups();
+    }
 
     void removePane(Pane pane) {
         panes.remove(pane.getIndex());

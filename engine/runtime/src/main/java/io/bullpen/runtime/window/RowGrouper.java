@@ -1,6 +1,4 @@
 package io.bullpen.runtime.window;
-import io.bullpen.runtime.window.aggregate.GroupedRuns;
-import io.bullpen.runtime.Origin;
 
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -8,9 +6,11 @@ import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.runtime.window.aggregate.GroupedRuns;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the group of each input row from its key and time, and passes the rows to the aggregates. */
 final class RowGrouper {
     /** The end of a run costs a mispredicted branch, which is about what its loop saves on this many rows. */
-private static final int MIN_MEAN_RUN_LENGTH = 6;
+    private static final int MIN_MEAN_RUN_LENGTH = 6;
 
-private static final int CACHED_PANE_COUNT = 8;
+    private static final int CACHED_PANE_COUNT = 8;
 
     private final PaneTable table;
     private final AggregateTable.Input input;
@@ -30,8 +30,8 @@ private static final int CACHED_PANE_COUNT = 8;
     private final Supplier<int[]> keyIdBuffer;
     private final Supplier<int[]> groupBuffer;
     private final Supplier<int[]> runStartBuffer;
-private final Supplier<int[]> firstRowBuffer;
-private final Supplier<int[]> earlierRowBuffer;
+    private final Supplier<int[]> firstRowBuffer;
+    private final Supplier<int[]> earlierRowBuffer;
     private final Supplier<int[]> laterRowBuffer;
 
     /** Creates a grouper for the batches of {@code binder}, on which {@code input} is also bound. */
@@ -44,8 +44,8 @@ private final Supplier<int[]> earlierRowBuffer;
         keyIdBuffer = borrower.bindIndexArray();
         groupBuffer = borrower.bindIndexArray();
         runStartBuffer = borrower.bindIndexArray();
-firstRowBuffer = borrower.bindIndexArray();
-earlierRowBuffer = borrower.bindIndexArray();
+        firstRowBuffer = borrower.bindIndexArray();
+        earlierRowBuffer = borrower.bindIndexArray();
         laterRowBuffer = borrower.bindIndexArray();
     }
 
@@ -56,24 +56,29 @@ earlierRowBuffer = borrower.bindIndexArray();
     }
 
     /** Adds the rows that {@code selection} has of a batch with the given key IDs and their runs. */
-void addSelection(int[] keyIds, IdRuns runs, Origin selection) {
-if (runs.getCount() * MIN_MEAN_RUN_LENGTH <= selection.readRowCount() && table.getStepFirstPaneIndex() == table.getStepLastPaneIndex()) {
-addRuns(keyIds, runs, selection);
-} else { addRows(keyIds, selection.readRows(), selection.readRowCount()); }
-}
+    void addSelection(int[] keyIds, IdRuns runs, Origin selection) {
+        if (runs.getCount() * MIN_MEAN_RUN_LENGTH <= selection.readRowCount()
+                && table.getStepFirstPaneIndex() == table.getStepLastPaneIndex()) {
+            addRuns(keyIds, runs, selection);
+        } else {
+            addRows(keyIds, selection.readRows(), selection.readRowCount());
+        }
+    }
 
-private void addRuns(int[] keyIds, IdRuns runs, Origin selection) {
-int[] rows = selection.readRows();
-int[] starts = runStartBuffer.get();
-int runCount = runs.selectRuns(selection.readMask(), selection.readRowCount(), starts);
-var firstRows = new GroupedRows(firstRowBuffer.get(), groupBuffer.get(), runCount);
-for (int run = 0; run < runCount; run++) { firstRows.rows()[run] = rows[starts[run]]; }
-table.assignGroups(table.getOrCreatePane(table.getStepFirstPaneIndex()), keyIds, firstRows);
-input.addRuns(new GroupedRuns(rows, starts, firstRows.groups(), runCount));
-borrower.returnBuffers();
-}
+    private void addRuns(int[] keyIds, IdRuns runs, Origin selection) {
+        int[] rows = selection.readRows();
+        int[] starts = runStartBuffer.get();
+        int runCount = runs.selectRuns(selection.readMask(), selection.readRowCount(), starts);
+        var firstRows = new GroupedRows(firstRowBuffer.get(), groupBuffer.get(), runCount);
+        for (int run = 0; run < runCount; run++) {
+            firstRows.rows()[run] = rows[starts[run]];
+        }
+        table.assignGroups(table.getOrCreatePane(table.getStepFirstPaneIndex()), keyIds, firstRows);
+        input.addRuns(new GroupedRuns(rows, starts, firstRows.groups(), runCount));
+        borrower.returnBuffers();
+    }
 
-/** Adds the first {@code count} of {@code rows}, which index {@code keyIds}. A step within one pane reads no times. */
+    /** Adds the first {@code count} of {@code rows}, which index {@code keyIds}. A step within one pane reads no times. */
     private void addRows(int[] keyIds, int[] rows, int count) {
         long firstIndex = table.getStepFirstPaneIndex();
         if (table.getStepLastPaneIndex() == firstIndex) {

@@ -75,7 +75,6 @@ class WindowOperatorsTest {
                 new Window(Window.Kind.TUMBLE, PANE, PANE, 0),
                 new Window(Window.Kind.TUMBLE, 4 * PANE, 4 * PANE, -5 * PANE),
                 new Window(Window.Kind.HOP, 10 * PANE, 4 * PANE, 3 * PANE),
-                new Window(Window.Kind.HOP, 9 * PANE, PANE, 0),
                 new Window(Window.Kind.HOP, 15 * PANE, 2 * PANE, PANE),
                 new Window(Window.Kind.HOP, 2 * PANE, 2 * PANE, 0),
                 new Window(Window.Kind.HOP, 2 * PANE, 5 * PANE, PANE),
@@ -181,6 +180,48 @@ class WindowOperatorsTest {
                 assertSameRows(results, WindowOracle.computeResults(plan, rows));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7})
+    void countsDistinctValuesOfEveryFrequency(int paneCount) {
+        Window window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
+        PhysicalOperator.WindowMerge plan =
+                createPlan(window, List.of(SYMBOL), List.of(createCall(AggregateFunction.COUNT_DISTINCT, QUANTITY)));
+        var harness = createHarness(plan);
+        List<Map<String, Object>> rows = new ArrayList<>();
+        List<List<Object>> results = new ArrayList<>();
+        for (int pane = 0; pane < 30; pane++) {
+            int firstRow = rows.size();
+            for (int i = 0; i < 20 + 80 * pane; i++) {
+                // Keys and values are both skewed, and the rare values are enough to be removed from their table.
+                rows.add(createRow(pane * PANE, QUANTITY, random.nextLong(1L << random.nextInt(32))));
+                rows.getLast().put(SYMBOL.name(), "key" + Integer.numberOfTrailingZeros(random.nextInt()));
+            }
+            harness.feedRows(rows.subList(firstRow, rows.size()));
+            results.addAll(finishAt(harness, (pane + 1) * PANE));
+        }
+        results.addAll(finishAt(harness, CENTURY_NANOS));
+        assertSameRows(results, WindowOracle.computeResults(plan, rows));
+    }
+
+    @Test
+    void equalsOracleOnFilteredRunsWithinOnePane() {
+        PhysicalOperator.WindowMerge plan = createPlan(TUMBLE, List.of(SYMBOL), listAllCalls());
+        List<Map<String, Object>> rows = drawRows(3000);
+        for (int i = 0; i < rows.size(); i++) {
+            boolean excluded = i / 70 % 5 == 0 || random.nextInt(3) == 0;
+            rows.get(i).put(PhysicalOperator.TIME.name(), i / 1000L);
+            rows.get(i).put(SYMBOL.name(), "key" + i / 70 % 11);
+            rows.get(i).put(WindowPipeline.SHARD.name(), excluded ? WindowPipeline.EXCLUDED_SHARD : 0);
+        }
+        var harness = createHarness(plan.withOrderedInput());
+        Step step = new Step(Position.atTime(0), Position.atTime(3), false);
+        harness.getOperator().beginStep(step);
+        harness.feedRows(rows);
+        harness.finishStep(step);
+        rows.removeIf(row -> row.get(WindowPipeline.SHARD.name()).equals(WindowPipeline.EXCLUDED_SHARD));
+        assertSameRows(finishAt(harness, CENTURY_NANOS), WindowOracle.computeResults(plan, rows));
     }
 
     @Test
@@ -354,7 +395,7 @@ class WindowOperatorsTest {
             PhysicalOperator.WindowMerge plan, Task task, List<Map<String, Object>> rows, Step step) {
         task.harness().getOperator().beginStep(step);
         // A pane copies its rows if it selects few, and otherwise reads them in place.
-        int excludedCount = rows.size() == 1 ? 40 : random.nextInt(2);
+        int excludedCount = rows.size() == 1 && random.nextInt(4) == 0 ? 40 : random.nextInt(2);
         task.harness()
                 .feedRows(rows.stream()
                         .filter(row -> task.ownsKey(plan.keys().stream().map(key -> row.get(key.name()))))

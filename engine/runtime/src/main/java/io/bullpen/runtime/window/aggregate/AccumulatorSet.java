@@ -32,8 +32,11 @@ final class AccumulatorSet {
         return switch (function) {
             case COUNT -> addCount(call)::writeCounts;
             case COUNT_DISTINCT ->
-                shareState(call, function, DistinctAccumulator.class, () -> new DistinctAccumulator(getArgument(call)))
-                        ::writeCounts;
+                shareState(
+                        call,
+                        function,
+                        DistinctAccumulator.class,
+                        () -> new DistinctAccumulator(getArgument(call), store))::writeCounts;
             case SUM ->
                 getArgument(call).type().kind() == TypeKind.DOUBLE
                         ? addQuotient(call, _ -> 1)

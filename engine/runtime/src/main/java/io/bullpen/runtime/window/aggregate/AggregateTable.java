@@ -51,10 +51,6 @@ public final class AggregateTable {
         return store.allocateGroup();
     }
 
-
-
-
-
     public void releaseGroups(int[] groups, int groupCount) {
         accumulators.forEach(shared -> shared.accumulator().removeObjects(groups, groupCount));
         store.releaseGroups(groups, groupCount);
@@ -134,12 +130,16 @@ public final class AggregateTable {
         BatchAdder adder = new BatchAdder(store, kind, accumulators);
         BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
         return new Input() {
-@Override
-public void addRows(GroupedRows batch) { adder.addBatch(columns.readVectors(), batch); }
+            @Override
+            public void addRows(GroupedRows batch) {
+                adder.addBatch(columns.readVectors(), batch);
+            }
 
-@Override
-public void addRuns(GroupedRuns runs) { adder.addRuns(columns.readVectors(), runs); }
-};
+            @Override
+            public void addRuns(GroupedRuns runs) {
+                adder.addRuns(columns.readVectors(), runs);
+            }
+        };
     }
 
     private BatchAdder createMerger(Scope scope) {
@@ -157,7 +157,9 @@ public void addRuns(GroupedRuns runs) { adder.addRuns(columns.readVectors(), run
         /** Adds rows of the current batch to their groups. */
         void addRows(GroupedRows batch);
 
-default void addRuns(GroupedRuns runs) { addRows(runs.expandToRows()); }
+        default void addRuns(GroupedRuns runs) {
+            addRows(runs.expandToRows());
+        }
     }
 
     /** A part of the state of a group. */

@@ -1,9 +1,9 @@
 package io.bullpen.runtime.window.aggregate;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -57,23 +57,44 @@ final class BatchAdder {
             store.prefetchGroups(batch.groups(), batch.size());
         }
         for (Pass pass : passes) {
-            pass.rowLoop.addRows(pass.accumulators, loopColumns, store.getWords(), batch.rows(), IntArrays.EMPTY_ARRAY, batch.groups(), batch.size());
+            pass.rowLoop.addRows(
+                    pass.accumulators,
+                    loopColumns,
+                    store.getWords(),
+                    batch.rows(),
+                    IntArrays.EMPTY_ARRAY,
+                    batch.groups(),
+                    batch.size());
         }
-        addRemainders(batch); }
+        addRemainders(batch);
+    }
 
-void addRuns(Vector[] vectors, GroupedRuns runs) {
-prepareLoops(vectors);
-store.prefetchGroups(runs.groups(), runs.size());
-int updateCount = 0;
-for (Pass pass : passes) {
-pass.runLoop.addRows(pass.accumulators, loopColumns, store.getWords(), runs.rows(), runs.starts(), runs.groups(), runs.size());
-updateCount += pass.accumulators.length;
-}
-// A word update adds the whole of a value.
-if (kind != InputKind.VALUES || updateCount < members.length) { addRemainders(runs.expandToRows()); }
-}
+    void addRuns(Vector[] vectors, GroupedRuns runs) {
+        prepareLoops(vectors);
+        store.prefetchGroups(runs.groups(), runs.size());
+        int updateCount = 0;
+        for (Pass pass : passes) {
+            pass.runLoop.addRows(
+                    pass.accumulators,
+                    loopColumns,
+                    store.getWords(),
+                    runs.rows(),
+                    runs.starts(),
+                    runs.groups(),
+                    runs.size());
+            updateCount += pass.accumulators.length;
+        }
+        // A word update adds the whole of a value.
+        if (kind != InputKind.VALUES || updateCount < members.length) {
+            addRemainders(runs.expandToRows());
+        }
+    }
 
-private void addRemainders(GroupedRows batch) { for (Member member : members) { member.addRemainder(batch); } }
+    private void addRemainders(GroupedRows batch) {
+        for (Member member : members) {
+            member.addRemainder(batch);
+        }
+    }
 
     private void prepareLoops(Vector[] vectors) {
         for (int i = 0; i < vectors.length; i++) {
@@ -139,15 +160,17 @@ private void addRemainders(GroupedRows batch) { for (Member member : members) { 
     private final class Pass {
         private final Accumulator[] accumulators;
         private final UpdateLoop rowLoop;
-private final UpdateLoop runLoop;
+        private final UpdateLoop runLoop;
 
         Pass(List<Member> passMembers) {
             accumulators =
                     passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
             List<UpdateCall> calls =
                     passMembers.stream().map(Member::createCall).toList();
-            rowLoop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(kind, calls, store.getStride(), /* byRuns= */ false));
-runLoop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(kind, calls, store.getStride(), /* byRuns= */ true));
+            rowLoop = UpdateLoopGenerator.getLoop(
+                    new UpdateLoop.Shape(kind, calls, store.getStride(), /* byRuns= */ false));
+            runLoop = UpdateLoopGenerator.getLoop(
+                    new UpdateLoop.Shape(kind, calls, store.getStride(), /* byRuns= */ true));
         }
     }
 }

@@ -1,5 +1,4 @@
 package io.bullpen.runtime.window.aggregate;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -9,15 +8,18 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.state.VectorCodec;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
- * The set of an argument's values, as IDs. A partial is the size of the set and then its values. The group of a sliding
- * window has <em>multiplicities</em> instead of a set: for each ID, the number of its panes that contain it.
+ * The set of an argument's values, as IDs. The lowest IDs are in {@link GroupBitmaps}, and only a group with others has an
+ * object. A partial is the size of the set and then its values.
+ *
+ * <p>The group of a sliding window has <em>multiplicities</em> instead: for each ID, the number of its panes that contain it.
  */
 final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     private static final int MIN_COMPACTION_SIZE = 1 << 14;
@@ -26,34 +28,45 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
 
     private final GroupObjects<Int2IntOpenHashMap> multiplicities = new GroupObjects<>(
             () -> new Int2IntOpenHashMap(2), counts -> MAP_OVERHEAD_BYTES + counts.size() * MAP_ENTRY_BYTES);
+    private final GroupStore store;
+    private final GroupBitmaps bitmaps = new GroupBitmaps();
+    private final IntArrayList listedIds = new IntArrayList();
     private final KeyTable values;
-private final ValueIdCache cachedIds = new ValueIdCache();
-private final IntArrayList missedRows = new IntArrayList();
-private final IntArrayList missedGroups = new IntArrayList();
+    private final ValueIdCache cachedIds = new ValueIdCache();
+
     private final Vector[] selectedValues;
     private final Vector[] decodedValues;
+    private int[] missedRows = {};
+    private int[] missedGroups = {};
     private int[] valueIds = {};
     private long compactionSize = MIN_COMPACTION_SIZE;
 
-    DistinctAccumulator(Expression argument) {
+    DistinctAccumulator(Expression argument, GroupStore store) {
         super(argument, new GroupObjects<>(IdSet::new, IdSet::getRetainedBytes));
+        this.store = store;
         values = new KeyTable(List.of(argument.type()));
         selectedValues = new Vector[] {new Vector(argument.type())};
         decodedValues = new Vector[] {new Vector(argument.type())};
     }
 
-@Override
-public void addValues(Vector[] inputs, GroupedRows batch) {
-GroupedRows missed = inputs[0].isWide() ? batch : addCachedValues(inputs[0], batch);
-if (missed.size() == 0) { return; }
-Vector selected = selectedValues[0];
-selected.gather(inputs[0], missed.rows(), missed.size());
-internValues(selectedValues, missed.size());
-for (int i = 0; i < missed.size(); i++) {
-if (selected.getMark(i) == Vector.PRESENT) {
-objects.getOrCreateObject(missed.groups()[i]).add(valueIds[i]);
-if (!inputs[0].isWide()) { cachedIds.putId(selected.getWords()[i], valueIds[i]); }
-}}}
+    @Override
+    public void addValues(Vector[] inputs, GroupedRows batch) {
+        GroupedRows missed = inputs[0].isWide() ? batch : addCachedValues(inputs[0], batch);
+        if (missed.size() == 0) {
+            return;
+        }
+        Vector selected = selectedValues[0];
+        selected.gather(inputs[0], missed.rows(), missed.size());
+        internValues(selectedValues, missed.size());
+        for (int i = 0; i < missed.size(); i++) {
+            if (selected.getMark(i) == Vector.PRESENT) {
+                addId(missed.groups()[i], valueIds[i]);
+                if (valueIds[i] < GroupBitmaps.ID_LIMIT && !inputs[0].isWide()) {
+                    cachedIds.putId(selected.getWords()[i], valueIds[i]);
+                }
+            }
+        }
+    }
 
     @Override
     void addObject(IdSet target, IdSet source) {
@@ -61,14 +74,26 @@ if (!inputs[0].isWide()) { cachedIds.putId(selected.getWords()[i], valueIds[i]);
     }
 
     @Override
-    void serializeObject(IdSet set, ByteWriter target) {
-        int[] ids = set.listIds();
-        target.writeVarint(ids.length);
-        values.writeKeys(target, ids, ids.length);
+    public void addGroups(GroupedRows batch) {
+        reserveBitmaps();
+        bitmaps.addGroups(batch);
+        super.addGroups(batch);
     }
 
     @Override
-    void addSerialized(IdSet set, ByteReader source) {
+    boolean hasState(int group) {
+        return super.hasState(group) || bitmaps.countIds(group) > 0;
+    }
+
+    @Override
+    void serializeState(int group, ByteWriter target) {
+        IntArrayList ids = listIds(group);
+        target.writeVarint(ids.size());
+        values.writeKeys(target, ids.elements(), ids.size());
+    }
+
+    @Override
+    void addSerialized(int group, ByteReader source) {
         int valueCount = source.readVarintAsInt();
         VectorCodec.readRows(source, decodedValues[0], valueCount);
         internValues(decodedValues, valueCount);
@@ -76,19 +101,16 @@ if (!inputs[0].isWide()) { cachedIds.putId(selected.getWords()[i], valueIds[i]);
             decodedValues[0].setDictionary(new StringDictionary());
         }
         for (int i = 0; i < valueCount; i++) {
-            set.add(valueIds[i]);
+            addId(group, valueIds[i]);
         }
     }
 
     /** Adds {@code change} to the multiplicity of each value of the source groups. */
     void addMultiplicities(GroupedRows batch, int change) {
         for (int i = 0; i < batch.size(); i++) {
-            IdSet source = objects.findObject(batch.rows()[i]);
-            if (source == null) {
-                continue;
-            }
+
             Int2IntOpenHashMap counts = multiplicities.getOrCreateObject(batch.groups()[i]);
-            for (int id : source.listIds()) {
+            for (int id : listIds(batch.rows()[i]).toIntArray()) {
                 if (counts.addTo(id, change) == -change) {
                     counts.remove(id);
                 }
@@ -100,7 +122,9 @@ if (!inputs[0].isWide()) { cachedIds.putId(selected.getWords()[i], valueIds[i]);
         for (int row = 0; row < rowCount; row++) {
             IdSet set = objects.findObject(groups[row]);
             Int2IntOpenHashMap counts = multiplicities.findObject(groups[row]);
-            target.getWords()[row] = (set == null ? 0L : set.size()) + (counts == null ? 0 : counts.size());
+            target.getWords()[row] = bitmaps.countIds(groups[row])
+                    + (set == null ? 0L : set.size())
+                    + (counts == null ? 0 : counts.size());
         }
     }
 
@@ -108,57 +132,103 @@ if (!inputs[0].isWide()) { cachedIds.putId(selected.getWords()[i], valueIds[i]);
     public void removeObjects(int[] groups, int groupCount) {
         super.removeObjects(groups, groupCount);
         multiplicities.removeObjects(groups, groupCount);
+        for (int i = 0; i < groupCount; i++) {
+            bitmaps.clearGroup(groups[i]);
+        }
     }
 
     @Override
     public long getRetainedBytes() {
-        return super.getRetainedBytes() + multiplicities.getRetainedBytes() + values.getRetainedBytes();
+        return super.getRetainedBytes()
+                + bitmaps.getRetainedBytes()
+                + multiplicities.getRetainedBytes()
+                + values.getRetainedBytes();
     }
 
-    /** Adds the values whose IDs are cached, and returns the other present rows. */
-private GroupedRows addCachedValues(Vector input, GroupedRows batch) {
-cachedIds.beginBatch(input);
-missedRows.clear();
-missedGroups.clear();
-long[] words = input.getWords();
-IdSet set = null;
-int group = 0;
-for (int i = 0; i < batch.size(); i++) {
-int row = batch.rows()[i];
-if (input.getMark(row) != Vector.PRESENT) { continue; }
-if (set == null || group != batch.groups()[i]) { group = batch.groups()[i]; set = objects.getOrCreateObject(group); }
-int id = cachedIds.findId(words[row]);
-if (id >= 0) { set.add(id); } else { missedRows.add(row); missedGroups.add(group); }
-}
-return new GroupedRows(missedRows.elements(), missedGroups.elements(), missedRows.size());
-}
+    /** Adds the values whose IDs are cached, and returns the other present rows. The loop has no call. */
+    private GroupedRows addCachedValues(Vector input, GroupedRows batch) {
+        cachedIds.beginBatch(input);
+        reserveBitmaps();
+        missedRows = IntArrays.grow(missedRows, batch.size(), 0);
+        missedGroups = IntArrays.grow(missedGroups, batch.size(), 0);
+        int missedCount = 0;
+        long[] words = input.getWords();
+        for (int i = 0; i < batch.size(); i++) {
+            int row = batch.rows()[i];
+            if (input.getMark(row) != Vector.PRESENT) {
+                continue;
+            }
+            int id = cachedIds.findId(words[row]);
+            if (id >= 0) {
+                bitmaps.addId(batch.groups()[i], id);
+            } else {
+                missedRows[missedCount] = row;
+                missedGroups[missedCount++] = batch.groups()[i];
+            }
+        }
+        return new GroupedRows(missedRows, missedGroups, missedCount);
+    }
 
-private void internValues(Vector[] input, int valueCount) {
+    private void addId(int group, int id) {
+        if (id < GroupBitmaps.ID_LIMIT) {
+            bitmaps.addId(group, id);
+        } else {
+            objects.getOrCreateObject(group).add(id);
+        }
+    }
+
+    /** Returns the IDs in ascending order, in a list that the next call reuses. */
+    private IntArrayList listIds(int group) {
+        listedIds.clear();
+        bitmaps.listIds(group, listedIds);
+        IdSet set = objects.findObject(group);
+        if (set != null) {
+            listedIds.addElements(listedIds.size(), set.listIds());
+        }
+        return listedIds;
+    }
+
+    private void reserveBitmaps() {
+        bitmaps.reserveCapacity(store.getPeakGroupCount(), values.size());
+    }
+
+    private void internValues(Vector[] input, int valueCount) {
         if (values.size() > compactionSize) {
             removeUnusedValues();
         }
         valueIds = IntArrays.grow(valueIds, valueCount);
         values.internKeys(input, valueCount, valueIds);
+        reserveBitmaps();
     }
 
-    /** A value that has a multiplicity is also in the set of a pane. */
+    /** A value that has a multiplicity is also in the set of a pane. The next call waits until new values have paid for it. */
     private void removeUnusedValues() {
+        int[][] idsByGroup = IntStream.range(0, store.getPeakGroupCount())
+                .mapToObj(group -> listIds(group).toIntArray())
+                .toArray(int[][]::new);
         BitSet used = new BitSet(values.size());
-        objects.streamObjects()
-                .flatMapToInt(set -> Arrays.stream(set.listIds()))
-                .forEach(used::set);
+        Arrays.stream(idsByGroup).flatMapToInt(Arrays::stream).forEach(used::set);
         int[] usedIds = used.stream().toArray();
         values.retainKeys(usedIds, usedIds.length);
-cachedIds.clear();
-        IntUnaryOperator newIds = id -> Arrays.binarySearch(usedIds, id);
-        objects.updateObjects(set -> set.replaceIds(newIds));
-        multiplicities.updateObjects(counts -> {
-            Int2IntOpenHashMap previous = counts.clone();
-            counts.clear();
-            previous.int2IntEntrySet()
-                    .fastForEach(entry -> counts.put(newIds.applyAsInt(entry.getIntKey()), entry.getIntValue()));
-        });
-        compactionSize = MIN_COMPACTION_SIZE
-                + 2 * objects.streamObjects().mapToLong(IdSet::size).sum();
+        cachedIds.clear();
+        objects.removeObjects(IntStream.range(0, idsByGroup.length).toArray(), idsByGroup.length);
+        compactionSize = MIN_COMPACTION_SIZE + (long) idsByGroup.length;
+        for (int group = 0; group < idsByGroup.length; group++) {
+            bitmaps.clearGroup(group);
+            for (int id : idsByGroup[group]) {
+                addId(group, Arrays.binarySearch(usedIds, id));
+            }
+            compactionSize += 2L * idsByGroup[group].length;
+            if (multiplicities.findObject(group) != null) {
+                renumberIds(multiplicities.getOrCreateObject(group), usedIds);
+            }
+        }
+    }
+
+    private static void renumberIds(Int2IntOpenHashMap counts, int[] usedIds) {
+        Int2IntOpenHashMap previous = counts.clone();
+        counts.clear();
+        previous.int2IntEntrySet()
+                .fastForEach(entry -> counts.put(Arrays.binarySearch(usedIds, entry.getIntKey()), entry.getIntValue()));
     }
 }

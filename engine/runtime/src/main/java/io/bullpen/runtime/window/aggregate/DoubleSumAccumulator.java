@@ -143,13 +143,13 @@ final class DoubleSumAccumulator implements Accumulator {
         }
 
         @Override
-        void serializeObject(ExactSum sum, ByteWriter target) {
-            sum.writeTo(target);
+        void serializeState(int group, ByteWriter target) {
+            objects.getOrCreateObject(group).writeTo(target);
         }
 
         @Override
-        void addSerialized(ExactSum sum, ByteReader source) {
-            sum.addFrom(source);
+        void addSerialized(int group, ByteReader source) {
+            objects.getOrCreateObject(group).addFrom(source);
         }
     }
 }

@@ -31,9 +31,15 @@ final class ExtremeAccumulator extends SelectingAccumulator {
         state[index] = Math.max(state[index], word);
     }
 
-void keepMinimumDouble(long[] state, int index, long word) { long mask = getOrderMask(word); state[index] = Math.min(state[index] ^ mask, word ^ mask) ^ mask; }
+    void keepMinimumDouble(long[] state, int index, long word) {
+        long mask = getOrderMask(word);
+        state[index] = Math.min(state[index] ^ mask, word ^ mask) ^ mask;
+    }
 
-void keepMaximumDouble(long[] state, int index, long word) { long mask = getOrderMask(word); state[index] = Math.max(state[index] ^ mask, word ^ mask) ^ mask; }
+    void keepMaximumDouble(long[] state, int index, long word) {
+        long mask = getOrderMask(word);
+        state[index] = Math.max(state[index] ^ mask, word ^ mask) ^ mask;
+    }
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
@@ -41,9 +47,11 @@ void keepMaximumDouble(long[] state, int index, long word) { long mask = getOrde
     }
 
     /** After an XOR of both with this mask, the bits of any double compare with {@code word} as their values do. */
-private static long getOrderMask(long word) { return (word >> 63) >>> 1; }
+    private static long getOrderMask(long word) {
+        return (word >> 63) >>> 1;
+    }
 
-private static long getIdentity(AggregateFunction function, SqlType type) {
+    private static long getIdentity(AggregateFunction function, SqlType type) {
         boolean minimum = function == AggregateFunction.MIN;
         if (type.kind() == TypeKind.DOUBLE) {
             return Double.doubleToRawLongBits(minimum ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);

@@ -4,11 +4,8 @@ import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Variable-size state, which is created only for the groups that need it. */
@@ -62,18 +59,6 @@ final class GroupObjects<T> {
 
     boolean isEmpty() {
         return objects.isEmpty();
-    }
-
-    void updateObjects(Consumer<T> update) {
-        for (int group = 0; group < objects.size(); group++) {
-            if (objects.get(group) != null) {
-                update.accept(getOrCreateObject(group));
-            }
-        }
-    }
-
-    Stream<T> streamObjects() {
-        return objects.stream().filter(Objects::nonNull);
     }
 
     long getRetainedBytes() {

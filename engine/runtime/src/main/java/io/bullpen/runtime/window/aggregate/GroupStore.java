@@ -16,18 +16,18 @@ final class GroupStore {
 
     private static final int GROWTH_DIVISOR = 64;
 
-/** Keeps the source of {@link #resetGroups} in the L1 cache. */
-private static final int MAX_COPIED_GROUPS = 64;
+    /** Keeps the source of {@link #resetGroups} in the L1 cache. */
+    private static final int MAX_COPIED_GROUPS = 64;
 
-private final BitSet usedGroups = new BitSet();
+    private final BitSet usedGroups = new BitSet();
     private long[] initialWords = {};
     private long[] words = {};
     private int peakGroupCount;
 
     /** The groups from {@code nextGroup} to before {@code rangeEnd} are free, but already in {@code usedGroups}. No lower group is free. */
-private int nextGroup;
+    private int nextGroup;
 
-private int rangeEnd;
+    private int rangeEnd;
 
     private PresenceBit nextPresenceBit = new PresenceBit(0, 0);
 
@@ -101,10 +101,13 @@ private int rangeEnd;
         return peakGroupCount;
     }
 
-/** Returns the lowest free group, so that a pane's groups ascend in memory in the order of their creation. */
-int allocateGroup() { if (nextGroup == rangeEnd) { reserveFreeRange(); } return nextGroup++; }
-
-
+    /** Returns the lowest free group, so that a pane's groups ascend in memory in the order of their creation. */
+    int allocateGroup() {
+        if (nextGroup == rangeEnd) {
+            reserveFreeRange();
+        }
+        return nextGroup++;
+    }
 
     /**
      * Loads both ends of each of {@code groups}. Java has no prefetch instruction, but the misses of a loop without
@@ -127,43 +130,43 @@ int allocateGroup() { if (nextGroup == rangeEnd) { reserveFreeRange(); } return 
         System.arraycopy(initialWords, 0, words, group * initialWords.length, initialWords.length);
     }
 
-void releaseGroups(int[] groups, int groupCount) {
-usedGroups.clear(nextGroup, rangeEnd);
-for (int start = 0, end = 1; end <= groupCount; end++) {
-if (end == groupCount || groups[end] != groups[end - 1] + 1) {
-resetGroups(groups[start], end - start);
-usedGroups.clear(groups[start], groups[end - 1] + 1);
-nextGroup = Math.min(nextGroup, groups[start]);
-start = end; } }
-rangeEnd = nextGroup;
-}
-
-
+    void releaseGroups(int[] groups, int groupCount) {
+        usedGroups.clear(nextGroup, rangeEnd);
+        for (int start = 0, end = 1; end <= groupCount; end++) {
+            if (end == groupCount || groups[end] != groups[end - 1] + 1) {
+                resetGroups(groups[start], end - start);
+                usedGroups.clear(groups[start], groups[end - 1] + 1);
+                nextGroup = Math.min(nextGroup, groups[start]);
+                start = end;
+            }
+        }
+        rangeEnd = nextGroup;
+    }
 
     long getRetainedBytes() {
-        return (long) words.length * Long.BYTES + usedGroups.size() / Byte.SIZE; }
+        return (long) words.length * Long.BYTES + usedGroups.size() / Byte.SIZE;
+    }
 
-private void reserveFreeRange() {
-nextGroup = usedGroups.nextClearBit(nextGroup);
-if (nextGroup == peakGroupCount) {
-peakGroupCount += 1 + peakGroupCount / GROWTH_DIVISOR;
-words = LongArrays.grow(words, Math.multiplyExact(peakGroupCount, getStride()));
-resetGroups(nextGroup, peakGroupCount - nextGroup);
-}
-int nextUsed = usedGroups.nextSetBit(nextGroup);
-rangeEnd = nextUsed < 0 ? peakGroupCount : nextUsed;
-usedGroups.set(nextGroup, rangeEnd);
-}
+    private void reserveFreeRange() {
+        nextGroup = usedGroups.nextClearBit(nextGroup);
+        if (nextGroup == peakGroupCount) {
+            peakGroupCount += 1 + peakGroupCount / GROWTH_DIVISOR;
+            words = LongArrays.grow(words, Math.multiplyExact(peakGroupCount, getStride()));
+            resetGroups(nextGroup, peakGroupCount - nextGroup);
+        }
+        int nextUsed = usedGroups.nextSetBit(nextGroup);
+        rangeEnd = nextUsed < 0 ? peakGroupCount : nextUsed;
+        usedGroups.set(nextGroup, rangeEnd);
+    }
 
-/** Copies ever more of the groups that it has already reset. */
-private void resetGroups(int firstGroup, int groupCount) {
-resetGroup(firstGroup);
-int stride = getStride();
-for (int done = 1; done < groupCount; ) {
-int count = Math.min(Math.min(done, MAX_COPIED_GROUPS), groupCount - done);
-System.arraycopy(words, firstGroup * stride, words, (firstGroup + done) * stride, count * stride);
-done += count; }
-}
-
-
+    /** Copies ever more of the groups that it has already reset. */
+    private void resetGroups(int firstGroup, int groupCount) {
+        resetGroup(firstGroup);
+        int stride = getStride();
+        for (int done = 1; done < groupCount; ) {
+            int count = Math.min(Math.min(done, MAX_COPIED_GROUPS), groupCount - done);
+            System.arraycopy(words, firstGroup * stride, words, (firstGroup + done) * stride, count * stride);
+            done += count;
+        }
+    }
 }

@@ -3,7 +3,6 @@ package io.bullpen.runtime.window.aggregate;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +40,6 @@ final class IdSet {
         for (int id : other.listSparseIds()) {
             add(id);
         }
-    }
-
-    void replaceIds(IntUnaryOperator mapping) {
-        int[] ids = listIds();
-        bitmap = LongArrays.EMPTY_ARRAY;
-        sparseIds = null;
-        Arrays.stream(ids).map(mapping).forEach(this::add);
     }
 
     int size() {

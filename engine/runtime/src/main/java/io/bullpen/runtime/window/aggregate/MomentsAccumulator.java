@@ -33,13 +33,13 @@ final class MomentsAccumulator extends ObjectAccumulator<ExactMoments> {
     }
 
     @Override
-    void serializeObject(ExactMoments moments, ByteWriter target) {
-        moments.writeTo(target);
+    void serializeState(int group, ByteWriter target) {
+        objects.getOrCreateObject(group).writeTo(target);
     }
 
     @Override
-    void addSerialized(ExactMoments moments, ByteReader source) {
-        moments.addFrom(source);
+    void addSerialized(int group, ByteReader source) {
+        objects.getOrCreateObject(group).addFrom(source);
     }
 
     void writeVariances(int[] groups, int rowCount, AggregateFunction function, Vector target) {

@@ -24,9 +24,13 @@ abstract class ObjectAccumulator<T> implements Accumulator {
 
     abstract void addObject(T target, T source);
 
-    abstract void serializeObject(T object, ByteWriter target);
+    boolean hasState(int group) {
+        return objects.findObject(group) != null;
+    }
 
-    abstract void addSerialized(T object, ByteReader source);
+    abstract void serializeState(int group, ByteWriter target);
+
+    abstract void addSerialized(int group, ByteReader source);
 
     @Override
     public final List<ColumnReference> getPartialColumns() {
@@ -48,13 +52,13 @@ abstract class ObjectAccumulator<T> implements Accumulator {
                 int code = (int) states.getWords()[row];
                 ByteSlice bytes =
                         new ByteSlice(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
-                addSerialized(objects.getOrCreateObject(batch.groups()[i]), new ByteReader(bytes));
+                addSerialized(batch.groups()[i], new ByteReader(bytes));
             }
         }
     }
 
     @Override
-    public final void addGroups(GroupedRows batch) {
+    public void addGroups(GroupedRows batch) {
         for (int i = 0; !objects.isEmpty() && i < batch.size(); i++) {
             T source = objects.findObject(batch.rows()[i]);
             if (source != null) {
@@ -66,12 +70,11 @@ abstract class ObjectAccumulator<T> implements Accumulator {
     @Override
     public final void writePartials(int[] groups, int rowCount, Vector[] partials) {
         for (int row = 0; row < rowCount; row++) {
-            T object = objects.findObject(groups[row]);
-            if (object == null) {
+            if (!hasState(groups[row])) {
                 partials[0].setMark(row, Vector.NULL);
             } else {
                 buffer.setLength(0);
-                serializeObject(object, buffer);
+                serializeState(groups[row], buffer);
                 partials[0].getWords()[row] =
                         partials[0].getDictionary().intern(buffer.getArray(), 0, buffer.getLength());
             }

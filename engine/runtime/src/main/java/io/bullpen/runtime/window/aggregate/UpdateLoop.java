@@ -5,10 +5,17 @@ import java.util.List;
 /** Applies several {@link WordUpdate}s in one pass over a batch. */
 interface UpdateLoop {
     /**
- * {@code accumulators} has an element per call. The last four parameters are those of {@link GroupedRuns}, or of {@link
- * GroupedRows} in a loop that ignores {@code runStarts}.
- */
-    void addRows(Accumulator[] accumulators, LoopColumn[] columns, long[] state, int[] rows, int[] runStarts, int[] groups, int size);
+     * {@code accumulators} has an element per call. The last four parameters are those of {@link GroupedRuns}, or of {@link
+     * GroupedRows} in a loop that ignores {@code runStarts}.
+     */
+    void addRows(
+            Accumulator[] accumulators,
+            LoopColumn[] columns,
+            long[] state,
+            int[] rows,
+            int[] runStarts,
+            int[] groups,
+            int size);
 
     /**
      * An update and the indexes of its input columns.

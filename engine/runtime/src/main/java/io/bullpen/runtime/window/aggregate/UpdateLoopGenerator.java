@@ -54,8 +54,8 @@ final class UpdateLoopGenerator {
     private static final int STATE_SLOT = 3;
     private static final int ROWS_SLOT = 4;
     private static final int RUN_STARTS_SLOT = 5;
-private static final int GROUPS_SLOT = 6;
-private static final int SIZE_SLOT = 7;
+    private static final int GROUPS_SLOT = 6;
+    private static final int SIZE_SLOT = 7;
 
     private final CodeBuilder code;
     private final UpdateLoop.Shape shape;
@@ -70,9 +70,9 @@ private static final int SIZE_SLOT = 7;
     private final int startSlot;
 
     /** Holds the copy of the group in a loop over runs. */
-private final int copySlot;
+    private final int copySlot;
 
-/** The local variables that hold the arrays of a {@link LoopColumn}. */
+    /** The local variables that hold the arrays of a {@link LoopColumn}. */
     private record ColumnSlots(int words, int highBits, int marks) {}
 
     private UpdateLoopGenerator(CodeBuilder code, UpdateLoop.Shape shape) {
@@ -82,31 +82,36 @@ private final int copySlot;
         sourceSlot = code.allocateLocal(TypeKind.INT);
         groupSlot = code.allocateLocal(TypeKind.INT);
         startSlot = code.allocateLocal(TypeKind.INT);
-copySlot = code.allocateLocal(TypeKind.REFERENCE);
+        copySlot = code.allocateLocal(TypeKind.REFERENCE);
     }
 
     static UpdateLoop getLoop(UpdateLoop.Shape shape) {
         return LOOPS.getInstance(shape);
     }
 
-private void emitLoop() {
-int[] accumulatorSlots = IntStream.range(0, shape.calls().size()).map(this::emitLocals).toArray();
-code.iconst_0().istore(indexSlot);
-emitCountedLoop(indexSlot, SIZE_SLOT, () -> {
-code.aload(GROUPS_SLOT).iload(indexSlot).iaload().istore(groupSlot);
-code.iload(groupSlot).loadConstant(shape.stride()).imul().istore(startSlot);
-if (shape.byRuns()) { emitRun(accumulatorSlots); } else { emitRow(indexSlot, accumulatorSlots); }
-});
-code.return_();
-}
+    private void emitLoop() {
+        int[] accumulatorSlots =
+                IntStream.range(0, shape.calls().size()).map(this::emitLocals).toArray();
+        code.iconst_0().istore(indexSlot);
+        emitCountedLoop(indexSlot, SIZE_SLOT, () -> {
+            code.aload(GROUPS_SLOT).iload(indexSlot).iaload().istore(groupSlot);
+            code.iload(groupSlot).loadConstant(shape.stride()).imul().istore(startSlot);
+            if (shape.byRuns()) {
+                emitRun(accumulatorSlots);
+            } else {
+                emitRow(indexSlot, accumulatorSlots);
+            }
+        });
+        code.return_();
+    }
 
-private void emitCountedLoop(int counterSlot, int endSlot, Runnable body) {
-Label next = code.newBoundLabel();
-Label end = code.newLabel();
-code.iload(counterSlot).iload(endSlot).if_icmpge(end);
-body.run();
-code.iinc(counterSlot, 1).goto_(next).labelBinding(end);
-}
+    private void emitCountedLoop(int counterSlot, int endSlot, Runnable body) {
+        Label next = code.newBoundLabel();
+        Label end = code.newLabel();
+        code.iload(counterSlot).iload(endSlot).if_icmpge(end);
+        body.run();
+        code.iinc(counterSlot, 1).goto_(next).labelBinding(end);
+    }
 
     /** Loads the arrays and the accumulator of a call into local variables, and returns the slot of the latter. */
     private int emitLocals(int callIndex) {
@@ -130,29 +135,39 @@ code.iinc(counterSlot, 1).goto_(next).labelBinding(end);
         return storeReference();
     }
 
-private void emitRun(int[] accumulatorSlots) {
-code.loadConstant(shape.stride()).newarray(TypeKind.LONG).astore(copySlot);
-for (int offset = 0; offset < shape.stride(); offset++) { loadTargetAndIndex(offset); loadStateAndIndex(startSlot, offset).laload().lastore(); }
-int counterSlot = code.allocateLocal(TypeKind.INT);
-int endSlot = code.allocateLocal(TypeKind.INT);
-code.aload(RUN_STARTS_SLOT).iload(indexSlot).iaload().istore(counterSlot);
-code.aload(RUN_STARTS_SLOT).iload(indexSlot).iconst_1().iadd().iaload().istore(endSlot);
-emitCountedLoop(counterSlot, endSlot, () -> emitRow(counterSlot, accumulatorSlots));
-for (int offset = 0; offset < shape.stride(); offset++) { loadStateAndIndex(startSlot, offset); loadTargetAndIndex(offset).laload().lastore(); }
-}
+    private void emitRun(int[] accumulatorSlots) {
+        code.loadConstant(shape.stride()).newarray(TypeKind.LONG).astore(copySlot);
+        for (int offset = 0; offset < shape.stride(); offset++) {
+            loadTargetAndIndex(offset);
+            loadStateAndIndex(startSlot, offset).laload().lastore();
+        }
+        int counterSlot = code.allocateLocal(TypeKind.INT);
+        int endSlot = code.allocateLocal(TypeKind.INT);
+        code.aload(RUN_STARTS_SLOT).iload(indexSlot).iaload().istore(counterSlot);
+        code.aload(RUN_STARTS_SLOT).iload(indexSlot).iconst_1().iadd().iaload().istore(endSlot);
+        emitCountedLoop(counterSlot, endSlot, () -> emitRow(counterSlot, accumulatorSlots));
+        for (int offset = 0; offset < shape.stride(); offset++) {
+            loadStateAndIndex(startSlot, offset);
+            loadTargetAndIndex(offset).laload().lastore();
+        }
+    }
 
-private void emitRow(int counterSlot, int[] accumulatorSlots) {
-code.aload(ROWS_SLOT).iload(counterSlot).iaload();
-code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1).imul().istore(sourceSlot);
-presenceSlotsByOffset.forEach((offset, slot) -> loadTargetAndIndex(offset).laload().lstore(slot));
-for (int i = 0; i < accumulatorSlots.length; i++) {
-Label afterCall = code.newLabel();
-emitGuard(shape.calls().get(i), afterCall);
-emitCall(shape.calls().get(i), accumulatorSlots[i]);
-code.labelBinding(afterCall);
-}
-presenceSlotsByOffset.forEach((offset, slot) -> loadTargetAndIndex(offset).lload(slot).lastore());
-}
+    private void emitRow(int counterSlot, int[] accumulatorSlots) {
+        code.aload(ROWS_SLOT).iload(counterSlot).iaload();
+        code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1)
+                .imul()
+                .istore(sourceSlot);
+        presenceSlotsByOffset.forEach(
+                (offset, slot) -> loadTargetAndIndex(offset).laload().lstore(slot));
+        for (int i = 0; i < accumulatorSlots.length; i++) {
+            Label afterCall = code.newLabel();
+            emitGuard(shape.calls().get(i), afterCall);
+            emitCall(shape.calls().get(i), accumulatorSlots[i]);
+            code.labelBinding(afterCall);
+        }
+        presenceSlotsByOffset.forEach(
+                (offset, slot) -> loadTargetAndIndex(offset).lload(slot).lastore());
+    }
 
     /** Jumps to {@code afterCall} if the source has no value for {@code call}. */
     private void emitGuard(UpdateCall call, Label afterCall) {
@@ -223,9 +238,11 @@ presenceSlotsByOffset.forEach((offset, slot) -> loadTargetAndIndex(offset).lload
         return Objects.requireNonNull(presenceSlotsByOffset.get(presence.offset()));
     }
 
-    private CodeBuilder loadTargetAndIndex(int offset) { return shape.byRuns() ? code.aload(copySlot).loadConstant(offset) : loadStateAndIndex(startSlot, offset); }
+    private CodeBuilder loadTargetAndIndex(int offset) {
+        return shape.byRuns() ? code.aload(copySlot).loadConstant(offset) : loadStateAndIndex(startSlot, offset);
+    }
 
-private CodeBuilder loadStateAndIndex(int groupStartSlot, int offset) {
+    private CodeBuilder loadStateAndIndex(int groupStartSlot, int offset) {
         return code.aload(STATE_SLOT).iload(groupStartSlot).loadConstant(offset).iadd();
     }
 

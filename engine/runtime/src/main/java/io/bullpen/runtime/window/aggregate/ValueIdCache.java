@@ -19,7 +19,8 @@ final class ValueIdCache {
 
     /** Prepares for the words of {@code values}, which are not wide. */
     void beginBatch(Vector values) {
-        if (values.getType().kind() == TypeKind.VARCHAR && !values.getDictionary().equals(dictionary)) {
+        if (values.getType().kind() == TypeKind.VARCHAR
+                && !values.getDictionary().equals(dictionary)) {
             dictionary = values.getDictionary();
             clear();
         }
