@@ -1,6 +1,5 @@
 package io.bullpen.exchange;
 
-import io.bullpen.session.rows.OrderedRows;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** The order of an exchange that merges nothing. */
