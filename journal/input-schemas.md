@@ -18,8 +18,11 @@ no code, and `DecoderComparison` compares them on mutated records.
 
 - **Avro** resolves a writer schema to a list of steps once, and runs it as generated straight-line code. The library's
   resolving decoder returns an object per value, and does not rescale decimals or timestamps.
-- **Protobuf** first indexes a message and then converts the selected fields. A single pass in field order would be
-  shorter, but needs a second parser for fields out of order, repeated scalars and `oneof`, all of which are legal.
+- **Protobuf** allows fields out of order, repeated scalars and `oneof`, so the general parser first indexes a message and
+  then converts the selected fields. I expected that to be fast enough. One run on a heavily loaded machine, where equal
+  code varied by a factor of two, gave 387 ns per trade against Avro's 112 ns. So a message is now first read in field
+  order by the same kind of generated code as Avro, and by the general parser only if that fails. The gain of this change
+  alone was not measured; its parent commit has the general parser only.
 - **A name in another case** is used only if there is no exact one, and only if there is one such name. Letting the last
   win would have kept the original fault for `Id` and `ID`. Whether a name is exact is stored per column, and not derived
   from the other columns at run time, because adding `"P"` later must not change what a replay reads for `p`.

@@ -62,6 +62,23 @@ class ProtobufInputTest {
         comparison.compareMutations(List.of(record));
     }
 
+    /** Without a oneof or a repeated field among the columns, the decoder first assumes that the fields are in order. */
+    @Test
+    void readsFieldsInAnyOrder() throws Exception {
+        DecoderComparison comparison = declareTable("""
+                time TIMESTAMP(9), symbol VARCHAR, fee DOUBLE NOT NULL, absent INT, id DECIMAL(20, 0), total BIGINT,
+                delta BIGINT, ratio DECIMAL(9, 2), parent ROW<time TIMESTAMP(0)>""");
+        String numbers = "total: 300 delta: -70000 ratio: 0.25";
+        byte[] ordered = encodeTrades(FULL_TRADE + numbers);
+        byte[] unordered = encodeTrades(numbers, "symbol: 'B'", FULL_TRADE);
+        assertThat(comparison.decodeToText(ordered))
+                .isEqualTo("2025-02-19T21:20:00.250Z|ACME|0.5|null|18446744073709551615|300|-70000|0.25|null")
+                .isEqualTo(comparison.decodeToText(unordered));
+        for (int round = 0; round < 5; round++) {
+            comparison.compareMutations(List.of(ordered, unordered, encodeTrades("fee {} total: -1 time { seconds: 9 } parent { time { seconds: -1 nanos: 5 } }")));
+        }
+    }
+
     @Test
     void mergesConcatenatedMessagesAsTheLibraryDoes() throws Exception {
         DecoderComparison comparison =
@@ -167,6 +184,9 @@ class ProtobufInputTest {
                         field { name: 'text_price' number: 10 type: TYPE_STRING }
                         field { name: 'venue_id' number: 11 type: TYPE_SINT32 oneof_index: 0 }
                         field { name: 'venue_name' number: 12 type: TYPE_STRING oneof_index: 0 }
+                        field { name: 'total' number: 8 type: TYPE_INT64 }
+                        field { name: 'delta' number: 15 type: TYPE_SINT64 }
+                        field { name: 'ratio' number: 16 type: TYPE_DOUBLE }
                         field { name: 'parent' number: 13 type: TYPE_MESSAGE type_name: 'Trade' }
                         field { name: 'fills' number: 14 type: TYPE_MESSAGE type_name: 'Trade' label: LABEL_REPEATED } } }
                     """, files);

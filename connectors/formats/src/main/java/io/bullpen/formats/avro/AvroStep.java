@@ -1,31 +1,14 @@
 package io.bullpen.formats.avro;
 
+import io.bullpen.formats.DecodeStep;
 import static io.bullpen.formats.InvalidRecordException.checkLength;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.formats.InvalidRecordException;
 
-/**
- * Reads or skips one Avro value. The method that {@link #getMethodName} names has the parameters {@code (byte[] source,
- * int index, int end, int row)}: it takes the value at {@code index} of a record that ends at {@code end}, stores it in
- * {@code row}, and returns the index after it.
- */
-abstract class AvroStep {
-    String getMethodName() {
-        return "readValue";
-    }
-
-    /** Returns how many of the following steps are skipped if this one returns a complemented index. */
-    int getGuardedCount() {
-        return 0;
-    }
-
-    /** Returns {@code cause} with the name of the column or field, unless it has one. */
-    InvalidRecordException describeProblem(InvalidRecordException cause) {
-        return cause;
-    }
-
+/** A step with the primitives of Avro's binary encoding. */
+public abstract class AvroStep extends DecodeStep {
     /** Returns the end of a varint that usually has one byte, so that the result follows from a predicted branch. */
     static int skipLong(byte[] source, int index, int end) throws InvalidRecordException {
         int next = checkLength(index, end, 1);

@@ -11,53 +11,53 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that choose, repeat or replace other steps. */
-final class CompositeSteps {
+public final class CompositeSteps {
     private CompositeSteps() {}
 
     /** Reads any union. */
-    static final class Union extends AvroStep {
+    public static final class Union extends AvroStep {
         private final StepSequence[] branches;
 
         Union(List<List<AvroStep>> branches) {
             this.branches = branches.stream().map(StepSequence::new).toArray(StepSequence[]::new);
         }
 
-        int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
             int next = skipLong(source, index, end);
             return branches[decodeIndex(source, index, next, branches.length)].readValue(source, next, end, row);
         }
     }
 
     /** Reads a value without consuming it, because another selection needs it too. */
-    static final class Lookahead extends AvroStep {
+    public static final class Lookahead extends AvroStep {
         private final StepSequence value;
 
         Lookahead(List<AvroStep> value) {
             this.value = new StepSequence(value);
         }
 
-        int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
             value.readValue(source, index, end, row);
             return index;
         }
     }
 
     /** Stands for a null, or for a field that the schema lacks. */
-    static final class Absent extends AvroStep {
+    public static final class Absent extends AvroStep {
         private final FieldReader[] readers;
 
         Absent(Selection selection) {
             readers = selection.listReaders().toArray(FieldReader[]::new);
         }
 
-        int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
             FieldReader.storeNulls(readers, row);
             return index;
         }
     }
 
     /** Stands for a value that cannot fill its column. */
-    static final class Mismatch extends AvroStep {
+    public static final class Mismatch extends AvroStep {
         private final InvalidRecordException problem;
 
         Mismatch(InvalidRecordException problem) {
@@ -65,13 +65,13 @@ final class CompositeSteps {
         }
 
         @SuppressWarnings("DoNotCallSuggester") // Generated code calls it.
-        int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
             throw problem;
         }
     }
 
     /** Reads each element of an array into a row of its own. */
-    static final class EachElement extends AvroStep {
+    public static final class EachElement extends AvroStep {
         private final ArrayReader array;
         private final StepSequence element;
 
@@ -80,7 +80,7 @@ final class CompositeSteps {
             this.element = new StepSequence(element);
         }
 
-        int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
             array.beginArray(row);
             BlockCursor items = new BlockCursor(index);
             while (items.findItem(source, end)) {
@@ -91,7 +91,7 @@ final class CompositeSteps {
     }
 
     /** Reads one element of an array, or the value of one key of a map. */
-    static final class OneItem extends AvroStep {
+    public static final class OneItem extends AvroStep {
         private final int itemIndex;
         private final byte @Nullable [] key;
         private final SkipStep otherItem;
@@ -107,7 +107,7 @@ final class CompositeSteps {
             this.absent = absent;
         }
 
-        int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
             BlockCursor items = new BlockCursor(index);
             int itemStart = -1;
             for (int i = 0; items.findItem(source, end); i++) {

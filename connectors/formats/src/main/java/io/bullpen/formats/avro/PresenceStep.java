@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Reads the branch of a union of null and one other type, whose steps follow this one. */
-final class PresenceStep extends AvroStep {
+public final class PresenceStep extends AvroStep {
     private final int valueBranch;
     private final FieldReader[] readers;
     private final int guardedCount;
@@ -24,11 +24,11 @@ final class PresenceStep extends AvroStep {
     }
 
     @Override
-    int getGuardedCount() {
+    public int getGuardedCount() {
         return guardedCount;
     }
 
-    int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
         return index < end && source[index] == 2 * valueBranch ? index + 1 : readAnyBranch(source, index, end, row);
     }
 

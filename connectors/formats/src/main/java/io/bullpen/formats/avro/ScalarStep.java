@@ -13,7 +13,7 @@ import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 
 /** Reads an Avro scalar into a column. The usual pairs of types have a method that tests neither type. */
-final class ScalarStep extends AvroStep {
+public final class ScalarStep extends AvroStep {
     private final Schema schema;
     private final FieldReader reader;
     private final EpochUnit unit;
@@ -34,7 +34,7 @@ final class ScalarStep extends AvroStep {
     }
 
     @Override
-    String getMethodName() {
+    public String getMethodName() {
         SqlType type = reader.getColumn().type();
         return switch (schema.getType()) {
             case BOOLEAN -> "readBoolean";
@@ -55,11 +55,11 @@ final class ScalarStep extends AvroStep {
     }
 
     @Override
-    InvalidRecordException describeProblem(InvalidRecordException cause) {
+    public InvalidRecordException describeProblem(InvalidRecordException cause) {
         return cause.addSubject(reader.getSubject());
     }
 
-    int readBoolean(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readBoolean(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int next = checkLength(index, end, 1);
         if ((source[index] & ~1) != 0) {
             throw InvalidRecordException.ofRange(source[index], SqlType.BOOLEAN);
@@ -68,7 +68,7 @@ final class ScalarStep extends AvroStep {
         return next;
     }
 
-    int readBigint(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readBigint(byte[] source, int index, int end, int row) throws InvalidRecordException {
         if (index <= source.length - Long.BYTES) {
             long word = ByteReader.getLong(source, index);
             int length = ByteReader.getVarintLength(word);
@@ -82,31 +82,31 @@ final class ScalarStep extends AvroStep {
         return next;
     }
 
-    int readInteger(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readInteger(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int next = readBigint(source, index, end, row);
         reader.storeInteger(reader.getWord(row), row);
         return next;
     }
 
-    int readTimestamp(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readTimestamp(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int next = readBigint(source, index, end, row);
         reader.storeWord(unit.convertEpoch(reader.getWord(row)), row);
         return next;
     }
 
-    int readFloat(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readFloat(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int next = checkLength(index, end, Float.BYTES);
         reader.storeFloat(Float.intBitsToFloat(ByteReader.getInt(source, index)), row);
         return next;
     }
 
-    int readDouble(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readDouble(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int next = checkLength(index, end, Double.BYTES);
         reader.storeDouble(Double.longBitsToDouble(ByteReader.getLong(source, index)), row);
         return next;
     }
 
-    int readString(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readString(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int start = skipLong(source, index, end);
         int next = checkLength(start, end, decodeLong(source, index, start));
         reader.storeString(source, start, next, row);
@@ -114,7 +114,7 @@ final class ScalarStep extends AvroStep {
     }
 
     /** Reads a decimal with the column's scale. */
-    int readDecimal(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readDecimal(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int start = skipLong(source, index, end);
         int next = checkLength(start, end, decodeLong(source, index, start));
         int length = next - start;
@@ -127,20 +127,20 @@ final class ScalarStep extends AvroStep {
         return next;
     }
 
-    int readBytes(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readBytes(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int start = skipLong(source, index, end);
         int next = checkLength(start, end, decodeLong(source, index, start));
         storeBytes(source, start, next, row);
         return next;
     }
 
-    int readFixed(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readFixed(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int next = checkLength(index, end, schema.getFixedSize());
         storeBytes(source, index, next, row);
         return next;
     }
 
-    int readEnum(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readEnum(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int next = skipLong(source, index, end);
         byte[] symbol = symbols[decodeIndex(source, index, next, symbols.length)];
         reader.storeText(symbol, 0, symbol.length, row);

@@ -7,7 +7,7 @@ import java.util.List;
 import org.apache.avro.Schema;
 
 /** Skips a value that no column reads. It validates only what determines the value's length. */
-final class SkipStep extends AvroStep {
+public final class SkipStep extends AvroStep {
     /** Bounds the stack that a recursive schema needs. */
     private static final int MAX_DEPTH = 100;
 
@@ -21,7 +21,7 @@ final class SkipStep extends AvroStep {
     }
 
     @Override
-    String getMethodName() {
+    public String getMethodName() {
         return switch (schema.getType()) {
             case INT, LONG, ENUM -> "skipVarint";
             case STRING, BYTES -> "skipBytes";
@@ -30,20 +30,20 @@ final class SkipStep extends AvroStep {
     }
 
     @Override
-    InvalidRecordException describeProblem(InvalidRecordException cause) {
+    public InvalidRecordException describeProblem(InvalidRecordException cause) {
         return cause.addSubject("a field of type " + schema.getName());
     }
 
-    int skipVarint(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int skipVarint(byte[] source, int index, int end, int row) throws InvalidRecordException {
         return skipLong(source, index, end);
     }
 
-    int skipBytes(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int skipBytes(byte[] source, int index, int end, int row) throws InvalidRecordException {
         int start = skipLong(source, index, end);
         return checkLength(start, end, decodeLong(source, index, start));
     }
 
-    int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
         return skipValue(schema, source, index, end, depth);
     }
 

@@ -1,20 +1,21 @@
 package io.bullpen.formats.avro;
 
+import io.bullpen.formats.DecodeRunner;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.RecordParser;
 import java.util.List;
 
 /** Reads consecutive values. */
-final class StepSequence extends AvroStep implements RecordParser {
+public final class StepSequence extends AvroStep implements RecordParser {
     /** Keeps a generated method below the 8,000 bytes above which the JIT compiler ignores it. */
     private static final int MAX_STEP_COUNT = 128;
 
     private final AvroStep[] steps;
-    private final AvroStepRunner runner;
+    private final DecodeRunner runner;
 
     StepSequence(List<AvroStep> steps) {
         this.steps = steps.toArray(AvroStep[]::new);
-        runner = AvroStepRunner.of(steps);
+        runner = DecodeRunner.of(steps);
     }
 
     /** Concatenates the steps of {@code fields}, in nested sequences if they are many. */
@@ -29,7 +30,7 @@ final class StepSequence extends AvroStep implements RecordParser {
                 new StepSequence(joinFields(fields.subList(middle, fields.size()))));
     }
 
-    int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
         return runner.runSteps(steps, source, index, end, row);
     }
 

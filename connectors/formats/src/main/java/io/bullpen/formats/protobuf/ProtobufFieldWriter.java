@@ -13,8 +13,7 @@ import io.bullpen.formats.TimestampFormatter;
 
 /** Writes a column as a field of the message that {@link ResultMessages} describes. */
 public final class ProtobufFieldWriter extends FieldWriter {
-    private static final byte SECONDS_TAG = (byte) MessageIndex.getTag(1, WireFormat.WIRETYPE_VARINT);
-    private static final byte NANOS_TAG = (byte) MessageIndex.getTag(2, WireFormat.WIRETYPE_VARINT);
+    
 
     private final int tag;
     private final TimestampFormatter dates;
@@ -78,9 +77,9 @@ public final class ProtobufFieldWriter extends FieldWriter {
         if (type.isDate()) {
             return putLength(target, index, dates.putTimestamp(target, index + 1, words[row]));
         }
-        target[index + 1] = SECONDS_TAG;
+        target[index + 1] = WellKnownTypes.SECONDS_TAG;
         int secondsEnd = putUnsigned(target, index + 2, Math.floorDiv(words[row], EpochUnit.NANOS_PER_SECOND));
-        target[secondsEnd] = NANOS_TAG;
+        target[secondsEnd] = WellKnownTypes.NANOS_TAG;
         return putLength(
                 target,
                 index,

@@ -1,5 +1,6 @@
 package io.bullpen.formats.protobuf;
 
+import java.util.stream.Stream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bullpen.formats.ArrayReader;
@@ -15,15 +16,38 @@ import java.util.Locale;
 
 /** Matches a message type to the selected paths by name and type, and returns the reader of its values. */
 final class ProtobufResolver {
+    /** Keeps a generated method small enough for the JIT compiler. */
+    private static final int MAX_ORDERED_FIELDS = 64;
+
     private final SchemaCheck check;
 
+    /** True if the readers may fail on a valid message whose fields are repeated or out of order. */
+    private final boolean assumesOrder;
+
     ProtobufResolver(SchemaCheck check) {
-        this.check = check;
+        this(check, false);
     }
 
+    private ProtobufResolver(SchemaCheck check, boolean assumesOrder) {
+        this.check = check;
+        this.assumesOrder = assumesOrder;
+    }
+
+    /** Serializers write fields in order, so the parser first tries generated code that relies on that. */
     RecordParser createParser(Descriptor message, Selection selection) {
-        ValueReader reader = resolveMessage(message, selection);
-        return (source, start, end, row) -> reader.readValue(source, WireCursor.toRange(start, end), row);
+        ValueReader general = resolveMessage(message, selection);
+        ValueReader ordered = new ProtobufResolver(new SchemaCheck(), true).resolveMessage(message, selection);
+        FieldReader[] readers = selection.listReaders().toArray(FieldReader[]::new);
+        return (source, start, end, row) -> {
+            try {
+                ordered.readValue(source, WireCursor.toRange(start, end), row);
+            } catch (InvalidRecordException _) {
+                for (FieldReader reader : readers) {
+                    reader.clearNull(row);
+                }
+                general.readValue(source, WireCursor.toRange(start, end), row);
+            }
+        };
     }
 
     private ValueReader resolveMessage(Descriptor message, Selection selection) {
@@ -45,6 +69,7 @@ final class ProtobufResolver {
         MessageIndex index = new MessageIndex();
         List<SingularField> singularFields = new ArrayList<>();
         List<ValueReader> otherFields = new ArrayList<>();
+boolean hasRepeatedField = false;
         for (Selection.Member member : members) {
             FieldDescriptor field;
             try {
@@ -57,21 +82,31 @@ final class ProtobufResolver {
                         member, fields.stream().map(FieldDescriptor::getName).toList());
                 otherFields.add(storeNulls(member.selection()));
             } else if (field.isRepeated()) {
-                otherFields.addAll(resolveRepeated(field, member.selection()));
+                hasRepeatedField = true;
+otherFields.addAll(resolveRepeated(field, member.selection()));
             } else {
                 singularFields.add(resolveSingular(index, field, member.selection()));
             }
         }
-        return new MessageReader(index, singularFields, otherFields);
+        return assumesOrder && !hasRepeatedField && singularFields.size() <= MAX_ORDERED_FIELDS && SingularField.areIndependent(singularFields)
+                ? combineReaders(SingularField.createOrderedReader(singularFields), otherFields)
+                : new MessageReader(index, singularFields, otherFields);
+    }
+
+    private static ValueReader combineReaders(ValueReader first, List<ValueReader> others) {
+        ValueReader[] readers = Stream.concat(Stream.of(first), others.stream()).toArray(ValueReader[]::new);
+        return others.isEmpty() ? first : (source, value, row) -> {
+            for (ValueReader reader : readers) {
+                reader.readValue(source, value, row);
+            }
+        };
     }
 
     /** An absent field is NULL if the writer can tell it from the default value, and the schema declares no default. */
     private SingularField resolveSingular(MessageIndex index, FieldDescriptor field, Selection selection) {
         ValueReader present = resolveValue(field, selection);
         return new SingularField(
-                index,
-                field,
-                present,
+                index, field, selection, present,
                 field.hasPresence() && !field.hasDefaultValue()
                         ? storeNulls(selection)
                         : ScalarReader.readDefault(field, present));

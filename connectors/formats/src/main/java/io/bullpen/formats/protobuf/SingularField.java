@@ -1,5 +1,10 @@
 package io.bullpen.formats.protobuf;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import io.bullpen.formats.DecodeStep;
+import java.util.List;
+import io.bullpen.formats.Selection;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import io.bullpen.data.ByteWriter;
@@ -8,14 +13,18 @@ import io.bullpen.formats.InvalidRecordException;
 /** Reads a field that is not repeated from the index of its message. */
 final class SingularField {
     private final MessageIndex index;
-    private final int tag;
+    private final FieldDescriptor field;
+private final Selection selection;
+private final int tag;
     private final int slot;
     private final int[] oneofSlots;
     private final boolean message;
     private final ValueReader present;
     private final ValueReader absent;
 
-    SingularField(MessageIndex index, FieldDescriptor field, ValueReader present, ValueReader absent) {
+    SingularField(MessageIndex index, FieldDescriptor field, Selection selection, ValueReader present, ValueReader absent) {
+this.field = field;
+this.selection = selection;
         this.index = index;
         this.present = present;
         this.absent = absent;
@@ -29,6 +38,23 @@ final class SingularField {
                         .mapToInt(MessageIndex::getTag)
                         .map(index::addTag)
                         .toArray();
+    }
+
+    /** Returns true if {@code fields} are distinct, and none is in a oneof, where another field can replace it. */
+    static boolean areIndependent(List<SingularField> fields) {
+        return fields.stream().filter(each -> each.oneofSlots.length == 0).map(each -> each.tag).distinct().count() == fields.size();
+    }
+
+    /** Returns a reader of independent {@code fields}, which fails unless they are in order and occur at most once. */
+    static ValueReader createOrderedReader(List<SingularField> fields) {
+        List<DecodeStep> steps = new ArrayList<>();
+        int previousNumber = 0;
+        for (SingularField each : fields.stream().sorted(Comparator.comparingInt(other -> other.field.getNumber())).toList()) {
+            steps.add(new TagStep(previousNumber, each.tag, each.absent));
+            steps.add(new ValueStep(each.field, each.selection, each.present));
+            previousNumber = each.field.getNumber();
+        }
+        return TagStep.createReader(steps, previousNumber);
     }
 
     void readField(byte[] source, int row) throws InvalidRecordException {

@@ -28,6 +28,11 @@ final class WireCursor {
         return (int) range;
     }
 
+    /** Decodes the varint in the low {@code length} bytes of {@code word}, which is not zigzag-encoded. */
+    static long decodeUnsigned(long word, int length) {
+        return ByteWriter.encodeZigzag(ByteReader.decodeVarint(word, length));
+    }
+
     void openRange(byte[] bytes, long range) {
         source = bytes;
         index = getStart(range);
@@ -78,7 +83,7 @@ final class WireCursor {
             int length = ByteReader.getVarintLength(word);
             if (length <= Long.BYTES) {
                 skipBytes(length);
-                return ByteWriter.encodeZigzag(ByteReader.decodeVarint(word, length));
+                return decodeUnsigned(word, length);
             }
         }
         return readAnyVarint();

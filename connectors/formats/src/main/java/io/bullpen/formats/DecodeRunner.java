@@ -1,9 +1,8 @@
-package io.bullpen.formats.avro;
+package io.bullpen.formats;
 
 import static java.lang.constant.ConstantDescs.CD_byte;
 import static java.lang.constant.ConstantDescs.CD_int;
 
-import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.runtime.GeneratedClasses;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
@@ -13,14 +12,14 @@ import java.lang.invoke.MethodHandles;
 import java.util.List;
 
 /** Runs a list of steps. It is generated with one call site per step, which the JIT compiler inlines. */
-interface AvroStepRunner {
-    GeneratedClasses<List<Shape>, AvroStepRunner> CLASSES =
-            new GeneratedClasses<>(MethodHandles.lookup(), AvroStepRunner.class, (code, shapes) -> {
+public interface DecodeRunner {
+    GeneratedClasses<List<Shape>, DecodeRunner> CLASSES =
+            new GeneratedClasses<>(MethodHandles.lookup(), DecodeRunner.class, (code, shapes) -> {
                 emitSteps(code, shapes, 0, shapes.size());
-                code.iload(AvroStepRunner.INDEX_SLOT).ireturn();
+                code.iload(DecodeRunner.INDEX_SLOT).ireturn();
             });
 
-    ClassDesc STEP = ClassDesc.of(AvroStep.class.getName());
+    ClassDesc STEP = ClassDesc.of(DecodeStep.class.getName());
     ClassDesc PROBLEM = ClassDesc.of(InvalidRecordException.class.getName());
     int STEPS_SLOT = 1;
     int SOURCE_SLOT = 2;
@@ -32,9 +31,9 @@ interface AvroStepRunner {
     record Shape(ClassDesc stepClass, String methodName, int guardedCount) {}
 
     /** Returns the index after the value of the last step. */
-    int runSteps(AvroStep[] steps, byte[] source, int index, int end, int row) throws InvalidRecordException;
+    int runSteps(DecodeStep[] steps, byte[] source, int index, int end, int row) throws InvalidRecordException;
 
-    static AvroStepRunner of(List<AvroStep> steps) {
+    static DecodeRunner of(List<? extends DecodeStep> steps) {
         return CLASSES.getInstance(steps.stream()
                 .map(step -> new Shape(
                         ClassDesc.of(step.getClass().getName()), step.getMethodName(), step.getGuardedCount()))
