@@ -19,5 +19,4 @@ public abstract class DecodeStep {
     public InvalidRecordException describeProblem(InvalidRecordException cause) {
         return cause;
     }
-
 }

@@ -75,7 +75,10 @@ class ProtobufInputTest {
                 .isEqualTo("2025-02-19T21:20:00.250Z|ACME|0.5|null|18446744073709551615|300|-70000|0.25|null")
                 .isEqualTo(comparison.decodeToText(unordered));
         for (int round = 0; round < 5; round++) {
-            comparison.compareMutations(List.of(ordered, unordered, encodeTrades("fee {} total: -1 time { seconds: 9 } parent { time { seconds: -1 nanos: 5 } }")));
+            comparison.compareMutations(List.of(
+                    ordered,
+                    unordered,
+                    encodeTrades("fee {} total: -1 time { seconds: 9 } parent { time { seconds: -1 nanos: 5 } }")));
         }
     }
 

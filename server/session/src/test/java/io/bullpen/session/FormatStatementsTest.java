@@ -26,6 +26,13 @@ class FormatStatementsTest extends SessionFixture {
     }
 
     @Test
+    void reportsThatExistingRecordsAreReadByPosition() throws Exception {
+        appendValue("trades", 0, "\2A\0");
+        execute(CREATE_TRADES.replace("json", "avro"));
+        assertThat(notices).anyMatch(notice -> notice.contains("reads fields by position"));
+    }
+
+    @Test
     void refusesSchemaThatCannotApply() {
         assertFails(
                 CREATE_TRADES.replace("'json'", "'json', 'avro-schema' = '\"long\"'"),

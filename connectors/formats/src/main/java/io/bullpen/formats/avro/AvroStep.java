@@ -1,10 +1,10 @@
 package io.bullpen.formats.avro;
 
-import io.bullpen.formats.DecodeStep;
 import static io.bullpen.formats.InvalidRecordException.checkLength;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.formats.DecodeStep;
 import io.bullpen.formats.InvalidRecordException;
 
 /** A step with the primitives of Avro's binary encoding. */

@@ -13,7 +13,6 @@ import io.bullpen.formats.TimestampFormatter;
 
 /** Writes a column as a field of the message that {@link ResultMessages} describes. */
 public final class ProtobufFieldWriter extends FieldWriter {
-    
 
     private final int tag;
     private final TimestampFormatter dates;

@@ -1,6 +1,5 @@
 package io.bullpen.formats.protobuf;
 
-import java.util.stream.Stream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bullpen.formats.ArrayReader;
@@ -13,6 +12,7 @@ import io.bullpen.formats.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Matches a message type to the selected paths by name and type, and returns the reader of its values. */
 final class ProtobufResolver {
@@ -69,7 +69,7 @@ final class ProtobufResolver {
         MessageIndex index = new MessageIndex();
         List<SingularField> singularFields = new ArrayList<>();
         List<ValueReader> otherFields = new ArrayList<>();
-boolean hasRepeatedField = false;
+        boolean hasRepeatedField = false;
         for (Selection.Member member : members) {
             FieldDescriptor field;
             try {
@@ -83,30 +83,38 @@ boolean hasRepeatedField = false;
                 otherFields.add(storeNulls(member.selection()));
             } else if (field.isRepeated()) {
                 hasRepeatedField = true;
-otherFields.addAll(resolveRepeated(field, member.selection()));
+                otherFields.addAll(resolveRepeated(field, member.selection()));
             } else {
                 singularFields.add(resolveSingular(index, field, member.selection()));
             }
         }
-        return assumesOrder && !hasRepeatedField && singularFields.size() <= MAX_ORDERED_FIELDS && SingularField.areIndependent(singularFields)
+        return assumesOrder
+                        && !hasRepeatedField
+                        && singularFields.size() <= MAX_ORDERED_FIELDS
+                        && SingularField.areIndependent(singularFields)
                 ? combineReaders(SingularField.createOrderedReader(singularFields), otherFields)
                 : new MessageReader(index, singularFields, otherFields);
     }
 
     private static ValueReader combineReaders(ValueReader first, List<ValueReader> others) {
         ValueReader[] readers = Stream.concat(Stream.of(first), others.stream()).toArray(ValueReader[]::new);
-        return others.isEmpty() ? first : (source, value, row) -> {
-            for (ValueReader reader : readers) {
-                reader.readValue(source, value, row);
-            }
-        };
+        return others.isEmpty()
+                ? first
+                : (source, value, row) -> {
+                    for (ValueReader reader : readers) {
+                        reader.readValue(source, value, row);
+                    }
+                };
     }
 
     /** An absent field is NULL if the writer can tell it from the default value, and the schema declares no default. */
     private SingularField resolveSingular(MessageIndex index, FieldDescriptor field, Selection selection) {
         ValueReader present = resolveValue(field, selection);
         return new SingularField(
-                index, field, selection, present,
+                index,
+                field,
+                selection,
+                present,
                 field.hasPresence() && !field.hasDefaultValue()
                         ? storeNulls(selection)
                         : ScalarReader.readDefault(field, present));

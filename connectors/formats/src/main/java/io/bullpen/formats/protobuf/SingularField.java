@@ -1,30 +1,31 @@
 package io.bullpen.formats.protobuf;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import io.bullpen.formats.DecodeStep;
-import java.util.List;
-import io.bullpen.formats.Selection;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.formats.DecodeStep;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.Selection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /** Reads a field that is not repeated from the index of its message. */
 final class SingularField {
     private final MessageIndex index;
     private final FieldDescriptor field;
-private final Selection selection;
-private final int tag;
+    private final Selection selection;
+    private final int tag;
     private final int slot;
     private final int[] oneofSlots;
     private final boolean message;
     private final ValueReader present;
     private final ValueReader absent;
 
-    SingularField(MessageIndex index, FieldDescriptor field, Selection selection, ValueReader present, ValueReader absent) {
-this.field = field;
-this.selection = selection;
+    SingularField(
+            MessageIndex index, FieldDescriptor field, Selection selection, ValueReader present, ValueReader absent) {
+        this.field = field;
+        this.selection = selection;
         this.index = index;
         this.present = present;
         this.absent = absent;
@@ -42,14 +43,21 @@ this.selection = selection;
 
     /** Returns true if {@code fields} are distinct, and none is in a oneof, where another field can replace it. */
     static boolean areIndependent(List<SingularField> fields) {
-        return fields.stream().filter(each -> each.oneofSlots.length == 0).map(each -> each.tag).distinct().count() == fields.size();
+        return fields.stream()
+                        .filter(each -> each.oneofSlots.length == 0)
+                        .map(each -> each.tag)
+                        .distinct()
+                        .count()
+                == fields.size();
     }
 
     /** Returns a reader of independent {@code fields}, which fails unless they are in order and occur at most once. */
     static ValueReader createOrderedReader(List<SingularField> fields) {
         List<DecodeStep> steps = new ArrayList<>();
         int previousNumber = 0;
-        for (SingularField each : fields.stream().sorted(Comparator.comparingInt(other -> other.field.getNumber())).toList()) {
+        for (SingularField each : fields.stream()
+                .sorted(Comparator.comparingInt(other -> other.field.getNumber()))
+                .toList()) {
             steps.add(new TagStep(previousNumber, each.tag, each.absent));
             steps.add(new ValueStep(each.field, each.selection, each.present));
             previousNumber = each.field.getNumber();

@@ -1,13 +1,15 @@
 package io.bullpen.formats.protobuf;
 
+import com.google.protobuf.WireFormat;
 import io.bullpen.formats.DecodeRunner;
 import io.bullpen.formats.DecodeStep;
 import io.bullpen.formats.InvalidRecordException;
 import java.util.List;
-import com.google.protobuf.WireFormat;
+
 /** Finds a selected field in a message whose fields are in the order of their numbers. The next step reads its value. */
 public final class TagStep extends DecodeStep {
-    static final InvalidRecordException UNEXPECTED_FIELD = new InvalidRecordException("a field is repeated or out of order");
+    private final InvalidRecordException unexpectedField =
+            new InvalidRecordException("a field is repeated or out of order");
 
     private final WireCursor cursor = new WireCursor();
     private final int previousNumber;
@@ -64,7 +66,7 @@ public final class TagStep extends DecodeStep {
                 return ~start;
             }
             if (WireFormat.getTagFieldNumber(nextTag) <= previousNumber) {
-                throw UNEXPECTED_FIELD;
+                throw unexpectedField;
             }
             cursor.readValue(nextTag);
         }

@@ -1,14 +1,15 @@
 package io.bullpen.formats.protobuf;
 
+import static io.bullpen.formats.InvalidRecordException.checkLength;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bullpen.data.ByteReader;
+import io.bullpen.data.TypeKind;
 import io.bullpen.formats.DecodeStep;
 import io.bullpen.formats.EpochUnit;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.Selection;
-import io.bullpen.data.TypeKind;
-import static io.bullpen.formats.InvalidRecordException.checkLength;
 
 /** Reads the value after a {@link TagStep}. The usual pairs of types have a method that tests neither type. */
 public final class ValueStep extends DecodeStep {
@@ -39,7 +40,9 @@ public final class ValueStep extends DecodeStep {
             case DOUBLE -> kind == TypeKind.DOUBLE || kind == TypeKind.DECIMAL ? "readDouble" : "readValue";
             case STRING -> kind == TypeKind.VARCHAR ? "readString" : "readValue";
             case MESSAGE ->
-                kind == TypeKind.TIMESTAMP && WellKnownTypes.getName(field.getMessageType()).equals(WellKnownTypes.TIMESTAMP)
+                kind == TypeKind.TIMESTAMP
+                                && WellKnownTypes.getName(field.getMessageType())
+                                        .equals(WellKnownTypes.TIMESTAMP)
                         ? "readTimestamp"
                         : "readValue";
             default -> "readValue";
@@ -94,7 +97,9 @@ public final class ValueStep extends DecodeStep {
         int secondsLength = ByteReader.getVarintLength(seconds);
         long tail = peekWord(source, index + 2 + secondsLength);
         int nanosLength = ByteReader.getVarintLength(tail >> Byte.SIZE);
-        boolean hasNanos = (byte) head == 2 + secondsLength + nanosLength && (byte) tail == WellKnownTypes.NANOS_TAG && nanosLength < Long.BYTES;
+        boolean hasNanos = (byte) head == 2 + secondsLength + nanosLength
+                && (byte) tail == WellKnownTypes.NANOS_TAG
+                && nanosLength < Long.BYTES;
         long nanos = hasNanos ? WireCursor.decodeUnsigned(tail >> Byte.SIZE, nanosLength) : 0;
         if ((byte) (head >> Byte.SIZE) != WellKnownTypes.SECONDS_TAG
                 || secondsLength > Long.BYTES

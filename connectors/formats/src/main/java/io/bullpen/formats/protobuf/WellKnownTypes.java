@@ -19,10 +19,10 @@ final class WellKnownTypes {
     static final String DATE = "google.type.Date";
     static final String DECIMAL = "confluent.type.Decimal";
 
-        static final byte SECONDS_TAG = (byte) MessageIndex.getTag(1, WireFormat.WIRETYPE_VARINT);
+    static final byte SECONDS_TAG = (byte) MessageIndex.getTag(1, WireFormat.WIRETYPE_VARINT);
     static final byte NANOS_TAG = (byte) MessageIndex.getTag(2, WireFormat.WIRETYPE_VARINT);
 
-private WellKnownTypes() {}
+    private WellKnownTypes() {}
 
     /** Returns the full name, which starts with a dot in the descriptor of an omitted type. */
     static String getName(Descriptor message) {

@@ -8,6 +8,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.formats.RecordFormat;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.table.ColumnSource;
@@ -97,6 +98,11 @@ final class ColumnSample {
                         "column \"%s\" is NULL in all %d records sampled from topic \"%s\"; check its name against the records' fields"
                                 .formatted(table.columns().get(index).name(), rowCount, table.topic()));
             }
+        }
+        if (rowCount > 0 && RecordFormat.of(table.format()).formatSourceSchema(table) != null) {
+            notices.accept(
+                    "table \"%s\" reads fields by position; unless the producer uses the schema that DESCRIBE shows, give its schema in 'avro-schema'"
+                            .formatted(table.name()));
         }
         roundedValues.forEach((index, value) -> {
             Column column = table.columns().get(index);

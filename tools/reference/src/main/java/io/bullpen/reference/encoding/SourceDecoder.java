@@ -172,9 +172,10 @@ public final class SourceDecoder {
                 .filter(member -> member.aliases().contains(step.name()))
                 .toList();
         if (matches.isEmpty() && !step.exact() && !struct.map()) {
-            Pattern name = Pattern.compile(step.name(), Pattern.LITERAL | Pattern.CASE_INSENSITIVE);
+            // The pattern, unlike equalsIgnoreCase, ignores only the case of ASCII letters.
             matches = struct.members().stream()
-                    .filter(member -> name.matcher(member.name()).matches())
+                    .filter(member -> member.name().equalsIgnoreCase(step.name())
+                            && member.name().matches("(?i)" + Pattern.quote(step.name())))
                     .toList();
         }
         if (matches.stream().map(FieldValue.Member::name).distinct().count() > 1) {
