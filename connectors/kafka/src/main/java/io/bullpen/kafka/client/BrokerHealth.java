@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class BrokerHealth {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
     private static final int THROTTLE_WARNING_INTERVAL_MILLIS = 60_000;
+    private static final int REQUEST_QUOTA_MEMORY_MILLIS = 5000;
     private static final int FAILURE_MEMORY_MILLIS = 60_000;
     private static final int PROBE_INTERVAL_MILLIS = 250;
     private static final int PROBE_DURATION_MILLIS = 1000;
@@ -43,6 +44,7 @@ public final class BrokerHealth {
     private final Map<ApiKeys, Long> nextWarningMillisByRequest = new EnumMap<>(ApiKeys.class);
     private volatile Set<String> removedAddresses = Set.of();
     private volatile long probeEndMillis;
+    private volatile long requestQuotaEndMillis = Long.MIN_VALUE;
 
     public BrokerHealth(AdminClientConfig configuration) {
         this.configuration = configuration;
@@ -60,6 +62,9 @@ public final class BrokerHealth {
     synchronized void recordThrottle(BrokerCall call, int delayMillis) {
         long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
         ApiKeys request = call.getRequest().apiKey();
+        if (request != ApiKeys.FETCH && request != ApiKeys.PRODUCE) {
+            requestQuotaEndMillis = nowMillis + REQUEST_QUOTA_MEMORY_MILLIS;
+        }
         if (nowMillis >= nextWarningMillisByRequest.getOrDefault(request, nowMillis)) {
             nextWarningMillisByRequest.put(request, nowMillis + THROTTLE_WARNING_INTERVAL_MILLIS);
             LOG.warn(
@@ -91,6 +96,10 @@ public final class BrokerHealth {
 
     /** Asks every known broker for the members, repeatedly and in the background, until shortly after the last call. */
     void probeBrokers() {
+        // A request quota makes calls slow too, and probes would exceed it further.
+        if (MonotonicTime.INSTANCE.hiResClockMs() < requestQuotaEndMillis) {
+            return;
+        }
         probeEndMillis = MonotonicTime.INSTANCE.hiResClockMs() + PROBE_DURATION_MILLIS;
         brokersByAddress.forEach((address, broker) -> {
             if (probedAddresses.add(address)) {

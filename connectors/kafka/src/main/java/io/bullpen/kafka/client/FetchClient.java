@@ -1,5 +1,6 @@
 package io.bullpen.kafka.client;
 
+import org.apache.kafka.common.utils.Timer;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import java.util.HashMap;
@@ -21,15 +22,28 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /** Sends fetch requests, and repeats those that a quota has refused. It belongs to the session's thread. */
 public final class FetchClient {
-    private static final int MIN_RESPONSE_BYTES = 16 << 10;
-    private static final int BACKOFF_STEP_MILLIS = 250;
+    /** A broker returns at least one batch, whatever the limit is. */
+    private static final int MIN_RESPONSE_BYTES = 1 << 10;
+
+    private static final int SMALL_RESPONSE_BYTES = 16 << 10;
+    private static final int PAUSE_MILLIS = 250;
     private static final int MAX_BACKOFF_MILLIS = 10_000;
+    private static final int REFUSAL_MEMORY_MILLIS = 30_000;
+
+    /** An earlier backoff would leave the quota to the readers that were refused least. */
+    private static final int MAX_REFUSALS_WITHOUT_BACKOFF = 20;
 
     private final BrokerSession session;
     private final long maxThrottleMillis;
 
-    /** A broker refuses a whole response that exceeds the rest of a quota, so a large one could be refused forever. */
+    /**
+     * A broker refuses a whole response that exceeds the rest of a quota, so readers of small responses starve the others.
+     * This limit therefore falls to its minimum at a refusal, and doubles with each answer.
+     */
     private long maxResponseBytes = Integer.MAX_VALUE;
+
+    private final Timer refusalMemory = MonotonicTime.INSTANCE.timer(0);
+    private boolean lastResponseSmall;
 
     /** A partition as fetch responses name it. */
     public record PartitionId(Uuid topicId, int index) {}
@@ -60,21 +74,15 @@ public final class FetchClient {
     public Map<PartitionId, PartitionData> fetchPartitions(Map<Node, FetchRequestData> requests) {
         Map<PartitionId, PartitionData> answers = new HashMap<>();
         Map<Node, FetchRequestData> pending = new LinkedHashMap<>(requests);
+        refusalMemory.update();
+        if (lastResponseSmall && refusalMemory.notExpired()) {
+            // The headers of frequent small responses would use the quota of the readers that are behind.
+            MonotonicTime.INSTANCE.sleep(PAUSE_MILLIS);
+        }
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
         for (int refusalCount = 0; !pending.isEmpty(); refusalCount++) {
-            if (refusalCount > 0 && session.getClient().getThrottle().getTotalMillis() > maxThrottleMillis) {
-                throw new LogException(
-                        LogException.Reason.UNAVAILABLE,
-                        "a Kafka quota delays reading by more than %d ms; raise consumer_byte_rate or request_percentage, or try again later"
-                                .formatted(maxThrottleMillis),
-                        null);
-            }
-            if (refusalCount > 1) {
-                // Refused requests count towards a request quota, whose delay is at most a second however high the rate
-                // is.
-                session.getClient()
-                        .extendThrottle(
-                                ApiKeys.FETCH, Math.min(refusalCount * BACKOFF_STEP_MILLIS, MAX_BACKOFF_MILLIS));
+            if (refusalCount > 0) {
+                onRefusal(refusalCount);
             }
             pending.values()
                     .forEach(request -> request.setMaxBytes((int) Math.min(request.maxBytes(), maxResponseBytes)));
@@ -88,9 +96,8 @@ public final class FetchClient {
                             collectAnswers(response, answers);
                         }
                     });
-            pending.values()
-                    .forEach(request -> maxResponseBytes = Math.max(request.maxBytes() / 4, MIN_RESPONSE_BYTES));
         }
+        lastResponseSmall = answers.values().stream().mapToLong(FetchResponse::recordsSize).sum() < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
         return answers;
     }
 
@@ -106,6 +113,20 @@ public final class FetchClient {
             throw Errors.OFFSET_NOT_AVAILABLE.exception("offset %d of %s is not readable".formatted(offset, partition));
         }
         return FetchResponse.recordsOrFail(answer);
+    }
+
+    private void onRefusal(int refusalCount) {
+        if (session.getClient().getThrottle().getTotalMillis() > maxThrottleMillis) {
+            throw new LogException(LogException.Reason.UNAVAILABLE,
+                    "a Kafka quota delays reading by more than %d ms; raise consumer_byte_rate or request_percentage, or try again later".formatted(maxThrottleMillis), null);
+        }
+        maxResponseBytes = MIN_RESPONSE_BYTES;
+        refusalMemory.updateAndReset(REFUSAL_MEMORY_MILLIS);
+        if (refusalCount > MAX_REFUSALS_WITHOUT_BACKOFF) {
+            // Refused requests count towards a request quota, whose delay is at most a second however high the rate is.
+            int backoffMillis = (refusalCount - MAX_REFUSALS_WITHOUT_BACKOFF) * PAUSE_MILLIS;
+            session.getClient().extendThrottle(ApiKeys.FETCH, Math.min(backoffMillis, MAX_BACKOFF_MILLIS));
+        }
     }
 
     private static void collectAnswers(FetchResponse response, Map<PartitionId, PartitionData> answers) {
