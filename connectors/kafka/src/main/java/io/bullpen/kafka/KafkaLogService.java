@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import java.util.stream.Stream;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -42,6 +43,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import javax.security.auth.login.LoginException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -110,11 +112,9 @@ public final class KafkaLogService implements LogService {
             configuration = new AdminClientConfig(properties);
             admin = Admin.create(properties);
         } catch (KafkaException e) {
-            throw new LogException(
-                    Reason.REFUSED,
-                    "invalid Kafka client settings: "
-                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
-                    e);
+            Throwable cause = findLoginError(e).orElse(e);
+            throw new LogException(Reason.REFUSED,
+                    "invalid Kafka client settings: " + Objects.requireNonNullElse(cause.getCause(), cause).getMessage(), cause);
         }
         this.retryPolicy = Objects.requireNonNullElse(retryPolicy, RetryPolicy.forConfiguration(configuration));
         health = new BrokerHealth(configuration);
@@ -275,6 +275,13 @@ public final class KafkaLogService implements LogService {
     public void close() {
         sessions.forEach(BrokerSession::close);
         admin.close(Duration.ZERO);
+    }
+
+    /** A login error names a missing plug-in. Other nested causes can quote a secret. */
+    private static Optional<Throwable> findLoginError(KafkaException failure) {
+        return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .filter(LoginException.class::isInstance)
+                .findFirst();
     }
 
     private static CompressionType parseCompression(String name) {
