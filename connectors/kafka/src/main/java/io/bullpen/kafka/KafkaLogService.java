@@ -1,6 +1,5 @@
 package io.bullpen.kafka;
 
-import java.util.stream.Stream;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -43,6 +42,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import javax.security.auth.login.LoginException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -113,8 +113,12 @@ public final class KafkaLogService implements LogService {
             admin = Admin.create(properties);
         } catch (KafkaException e) {
             Throwable cause = findLoginError(e).orElse(e);
-            throw new LogException(Reason.REFUSED,
-                    "invalid Kafka client settings: " + Objects.requireNonNullElse(cause.getCause(), cause).getMessage(), cause);
+            throw new LogException(
+                    Reason.REFUSED,
+                    "invalid Kafka client settings: "
+                            + Objects.requireNonNullElse(cause.getCause(), cause)
+                                    .getMessage(),
+                    cause);
         }
         this.retryPolicy = Objects.requireNonNullElse(retryPolicy, RetryPolicy.forConfiguration(configuration));
         health = new BrokerHealth(configuration);

@@ -1,6 +1,5 @@
 package io.bullpen.kafka.client;
 
-import org.apache.kafka.common.utils.Timer;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Timer;
 
 /** Sends fetch requests, and repeats those that a quota has refused. It belongs to the session's thread. */
 public final class FetchClient {
@@ -97,7 +97,9 @@ public final class FetchClient {
                         }
                     });
         }
-        lastResponseSmall = answers.values().stream().mapToLong(FetchResponse::recordsSize).sum() < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
+        lastResponseSmall =
+                answers.values().stream().mapToLong(FetchResponse::recordsSize).sum()
+                        < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
         return answers;
     }
 
@@ -117,8 +119,11 @@ public final class FetchClient {
 
     private void onRefusal(int refusalCount) {
         if (session.getClient().getThrottle().getTotalMillis() > maxThrottleMillis) {
-            throw new LogException(LogException.Reason.UNAVAILABLE,
-                    "a Kafka quota delays reading by more than %d ms; raise consumer_byte_rate or request_percentage, or try again later".formatted(maxThrottleMillis), null);
+            throw new LogException(
+                    LogException.Reason.UNAVAILABLE,
+                    "a Kafka quota delays reading by more than %d ms; raise consumer_byte_rate or request_percentage, or try again later"
+                            .formatted(maxThrottleMillis),
+                    null);
         }
         maxResponseBytes = MIN_RESPONSE_BYTES;
         refusalMemory.updateAndReset(REFUSAL_MEMORY_MILLIS);

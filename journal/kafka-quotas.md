@@ -1,0 +1,42 @@
+# Quotas and size limits
+
+## Problem
+
+A fetch quota of 80% of the feed caused about 200 generations in two minutes, because a refused fetch has no partitions.
+A broker with `compression.type=uncompressed` caused a restart loop, because a batch outgrew the limit when it was converted.
+
+## Decisions
+
+| subject | choice | rejected |
+| --- | --- | --- |
+| Refused fetch | Repeat it for that broker only | An empty result has no end offset, which callers use for lag and idleness. Repeating all brokers' requests would spend their quotas twice |
+| Lease | An empty transaction: its marker extends the topic, and no byte quota applies | A second client ID does not help under a quota per user |
+| Connections | Records have their own, because a quota mutes the whole connection | |
+| Long transactions | A process that was throttled raises its transaction timeout | Always 15 minutes: a writer that nobody fences would block readers for that long |
+| Batch size | Split a refused batch, and remember half its size for the topic | Reading the topic's settings misses later changes and other codecs |
+| Tiered storage | Omitted partitions go first, and raised limits stop at 4 MiB | |
+
+The simulation showed that counting a throttled reader as connected is not enough. A worker that is a catalog version
+behind for 4 s still counted as failed, so its heartbeat now says that it is throttled.
+
+## Fault tests
+
+All runs had `basic.sql`, seed 1 and 300 MB heaps, on 8 cores with a load average of 20 to 45. A run fails if no statement
+succeeds, or output does not reach the time of the check, within three minutes. No quota caused a new generation in any run.
+
+| change before the run | quota per broker, at 500 trades/s | outcome |
+| --- | --- | --- |
+| | fetches, 4,175 bytes/s | **Failed**: no statement succeeded. The cause, from the code: `CREATE QUERY` scans the source, and statements run in order |
+| Such a scan fails after 10 s of delays | the same | **Failed**: output was too slow |
+| The limit is 80% of the measured rate; the guessed one had been 46% | fetches, 7,161 bytes/s | **Failed** likewise, so blaming the limit was a wrong guess |
+| The response limit restarts at 1 KiB, a reader pauses after a small response, and backoff begins after 20 refusals instead of 2 | fetches, 7,427 bytes/s | Passed, with a stall of 59 s. The three changes were not measured apart |
+| | writes, 11,465 bytes/s, on Kafka 4.0.0 | Output stayed within a few seconds of the feed |
+| | requests, 1%, in the same run | **Failed**: no output, so that run has no audit. Slow calls started broker probes, which added requests |
+
+In the run that passed, event time advanced at about 30% of real time, not 80%. Five nodes read the catalog from the same few
+kilobytes, a second dataflow read the source from its start, and stalled output makes the leader archive the source.
+Their shares were not measured.
+
+A request quota differs from the byte quotas: its delay is at most a second however far it is exceeded, and refused fetches
+count towards it. A single reader with 0.05% was refused for five minutes, until the test was stopped. Readers now back off,
+and a process sends no probes while it sees that quota. Brokers count elapsed time, so a loaded machine makes it much tighter.
