@@ -7,6 +7,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.expression.ExpressionScope;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -93,6 +94,7 @@ public final class OperatorHarness<T extends Operator> {
             gatherOutput(rowCount);
             return;
         }
+        outputs.forEach(reader -> checkEstimates(reader, rowCount));
         IntStream.range(0, rowCount)
                 .forEach(row -> outputRows.add(outputs.stream()
                         .map(reader -> reader.read().getObject(row))
@@ -120,6 +122,23 @@ public final class OperatorHarness<T extends Operator> {
                             .map(column -> column.getObject(row))
                             .toList()));
             start += part.length;
+        }
+    }
+
+    private static void checkEstimates(ColumnReader reader, int rowCount) {
+        Estimates estimates = reader.readEstimates();
+        for (int row = 0; estimates != null && row < rowCount; row++) {
+            double estimate = estimates.values()[row];
+            if (!Double.isNaN(estimate)) {
+                Object exact = reader.read().getObject(row);
+                assertThat(exact).isInstanceOf(Number.class);
+                assertThat(new BigDecimal(exact.toString())
+                                .subtract(new BigDecimal(estimate))
+                                .abs()
+                                .doubleValue())
+                        .isLessThanOrEqualTo(
+                                estimates.relativeError() * Math.abs(estimate) + estimates.absoluteError());
+            }
         }
     }
 }

@@ -91,6 +91,7 @@ final class ArgumentSeries {
 
     void beginBlock() {
         values.beginBlock();
+        starts.values().forEach(CallStart::beginBlock);
         columns.forEach(FrameColumn::beginBlock);
     }
 

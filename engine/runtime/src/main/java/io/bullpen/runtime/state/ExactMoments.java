@@ -2,7 +2,6 @@ package io.bullpen.runtime.state;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.EvaluationError;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -80,11 +79,7 @@ public final class ExactMoments {
         scratch.addMultiple(squares, count, 0);
         scratch.subtractSquare(sum);
         double numerator = scale == 0 ? scratch.roundToDouble() : divideByPowerOfTen(scratch, 2 * scale);
-        if (Double.isInfinite(numerator)) {
-            target.setMark(row, Vector.toMark(EvaluationError.OVERFLOW));
-        } else {
-            target.getWords()[row] = Double.doubleToRawLongBits(numerator / ((double) count * degreesOfFreedom));
-        }
+        AggregateResults.writeDouble(numerator / ((double) count * degreesOfFreedom), target, row);
     }
 
     public void writeTo(ByteWriter target) {

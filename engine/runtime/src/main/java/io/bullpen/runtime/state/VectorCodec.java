@@ -52,11 +52,7 @@ public final class VectorCodec {
     public static void readRows(ByteReader source, Vector target, int rowCount) {
         int flags = source.readByte();
         target.reset(rowCount);
-        int presentCount = rowCount;
-        for (int row = 0; (flags & MARKED) != 0 && row < rowCount; row++) {
-            target.setMark(row, source.readByte());
-            presentCount -= Integer.signum(target.getMark(row));
-        }
+        int presentCount = (flags & MARKED) != 0 ? readMarks(source, target, rowCount) : rowCount;
         readWords(source, target, flags, presentCount);
         long[] words = target.getWords();
         // Moves the words of the present rows from the start of the array to their rows.
@@ -72,6 +68,18 @@ public final class VectorCodec {
         }
     }
 
+    /** Returns the number of present rows. */
+    private static int readMarks(ByteReader source, Vector target, int rowCount) {
+        ByteSlice bytes = source.readBytes(rowCount);
+        byte[] marks = target.useMarks();
+        System.arraycopy(bytes.array(), bytes.offset(), marks, 0, rowCount);
+        int presentCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            presentCount += (marks[row] - 1) >>> 31;
+        }
+        return presentCount;
+    }
+
     private static void readWords(ByteReader source, Vector target, int flags, int count) {
         TypeKind kind = target.getType().kind();
         long[] words = target.getWords();
@@ -81,8 +89,9 @@ public final class VectorCodec {
                 words[i] = target.getDictionary().intern(bytes.array(), bytes.offset(), bytes.length());
             }
         } else if (kind == TypeKind.DOUBLE || (flags & WIDE) != 0) {
+            ByteSlice bytes = source.readBytes(Math.multiplyExact(count, Long.BYTES));
             for (int i = 0; i < count; i++) {
-                words[i] = source.readLong();
+                words[i] = ByteReader.getLong(bytes.array(), bytes.offset() + i * Long.BYTES);
             }
         } else {
             DifferenceCodec.readWords(source, words, count);

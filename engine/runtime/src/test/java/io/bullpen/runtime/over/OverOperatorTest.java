@@ -231,6 +231,44 @@ class OverOperatorTest {
     }
 
     @Test
+    void keepsLiveKeysWhileTheSharedTableIsReplaced() {
+        StartedCall call = OverPlans.createCall(AggregateFunction.COUNT, null, new Frame(Frame.Unit.RANGE, 1), 0);
+        OperatorHarness<OverOperator> harness = createHarness(new Random(1), List.of(OverPlans.KEY), List.of(call));
+        int keysPerStep = 2_000;
+        for (int time = 0; time < 30; time++) {
+            Step step = new Step(Position.atTime(time), Position.atTime(time + 1L), false);
+            List<Map<String, Object>> rows = new ArrayList<>();
+            for (int i = 0; i < keysPerStep; i++) {
+                rows.add(Map.of(
+                        OverPlans.KEY.name(), i == 0 ? "frequent" : time + "/" + i, PhysicalOperator.TIME.name(), (long)
+                                time));
+            }
+            harness.getOperator().beginStep(step);
+            harness.feedRows(rows);
+            assertThat(harness.finishStep(step).stream()
+                            .mapToLong(row -> (Long) row.getLast())
+                            .sum())
+                    .isEqualTo(keysPerStep + Math.min(time, 1L));
+        }
+    }
+
+    @Test
+    void keepsAccumulatorsOnlyWhileTheirKeysAreRead() {
+        StartedCall call = OverPlans.createCall(AggregateFunction.VAR_POP, INTEGER, new Frame(Frame.Unit.ROWS, 3), 0);
+        OperatorHarness<OverOperator> harness = createHarness(new Random(1), List.of(OverPlans.KEY), List.of(call));
+        List<Map<String, Object>> rows = LongStream.range(0, 1_000)
+                .mapToObj(i -> Map.<String, Object>of(OverPlans.KEY.name(), "key" + i, INTEGER.name(), i))
+                .toList();
+        harness.feedRows(rows);
+        long readBytes = harness.getOperator().getRetainedBytes();
+        harness.setRowFilter(_ -> false);
+        for (int i = 0; i < 16; i++) {
+            harness.feedRows(rows);
+        }
+        assertThat(harness.getOperator().getRetainedBytes()).isLessThan(readBytes - 100L * rows.size());
+    }
+
+    @Test
     void writesOnlyAppendedRowsToADelta() {
         OperatorHarness<OverOperator> harness = createHarness(
                 OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 5_000), 0));

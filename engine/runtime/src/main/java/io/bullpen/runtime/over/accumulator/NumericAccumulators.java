@@ -2,26 +2,17 @@ package io.bullpen.runtime.over.accumulator;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.Decimals;
-import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.runtime.state.AggregateResults;
 import io.bullpen.runtime.state.ExactMoments;
 import io.bullpen.runtime.state.ExactSum;
 
 /** The accumulators whose state is a few numbers. */
 final class NumericAccumulators {
     private NumericAccumulators() {}
-
-    private static void storeDouble(double value, Vector target, int row) {
-        if (Double.isFinite(value)) {
-            target.getWords()[row] = Double.doubleToRawLongBits(value + 0.0);
-        } else {
-            target.setMark(row, Vector.toMark(EvaluationError.OVERFLOW));
-        }
-    }
 
     static class Count extends FrameAccumulator.Persistent {
         long count;
@@ -64,11 +55,7 @@ final class NumericAccumulators {
 
         @Override
         public final void writeResult(Vector target, int row) {
-            if (count == 0) {
-                target.setMark(row, Vector.NULL);
-            } else {
-                writeQuotient(function == AggregateFunction.AVG ? count : 1, target, row);
-            }
+            writeQuotient(function == AggregateFunction.AVG ? count : Math.min(count, 1), target, row);
         }
     }
 
@@ -87,7 +74,7 @@ final class NumericAccumulators {
 
         @Override
         void writeQuotient(long divisor, Vector target, int row) {
-            storeDouble(sum.roundToDouble() / (double) divisor, target, row);
+            AggregateResults.writeDoubleQuotient(sum.roundToDouble(), divisor, target, row);
         }
 
         @Override
@@ -146,7 +133,7 @@ final class NumericAccumulators {
 
         @Override
         void writeQuotient(long divisor, Vector target, int row) {
-            Decimals.divideSum(top - (high >> 63), high, low, scale, divisor, target, row);
+            AggregateResults.writeIntegerQuotient(top - (high >> 63), high, low, scale, divisor, target, row);
         }
 
         @Override
@@ -243,7 +230,7 @@ final class NumericAccumulators {
             if (count == 0) {
                 target.setMark(row, Vector.NULL);
             } else {
-                storeDouble(average, target, row);
+                AggregateResults.writeDouble(average, target, row);
             }
         }
 

@@ -1,6 +1,7 @@
 package io.bullpen.runtime.over.block;
 
 import io.bullpen.data.Vector;
+import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Runs;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -8,6 +9,9 @@ import java.util.Arrays;
 
 /** Divides consecutive rows into runs, each of which has the rows of one key. */
 public final class KeyRuns {
+    /** Finding the end of a run in a mask costs as much as visiting this many rows. */
+    private static final int MIN_ROWS_PER_RANKED_RUN = 2;
+
     private final Runs longRuns = new Runs();
     private int count;
     private int[] starts = {0};
@@ -102,11 +106,37 @@ public final class KeyRuns {
     }
 
     /**
-     * Replaces the runs by those of some rows of {@code source}: {@code rowCount} of the rows of a {@link RowMask}, after the
-     * first {@code skippedCount}. It counts bits, and visits no row.
+     * Replaces the runs by those of {@code rowCount} rows of {@code subset}, after its first {@code skippedCount}.
+     *
+     * @param source the runs of the subset's whole batch
      */
-    public void selectRows(KeyRuns source, long[] mask, int skippedCount, int rowCount) {
+    public void selectRows(KeyRuns source, Origin subset, int skippedCount, int rowCount) {
         reset(source.count);
+        if (rowCount < MIN_ROWS_PER_RANKED_RUN * source.count) {
+            selectByRow(source, subset.readRows(), skippedCount, rowCount);
+        } else {
+            selectByRank(source, subset.readMask(), skippedCount, rowCount);
+        }
+    }
+
+    private void selectByRow(KeyRuns source, int[] sourceRows, int skippedCount, int rowCount) {
+        runsByRow = IntArrays.grow(runsByRow, rowCount, 0);
+        int[] sourceRuns = source.getRunsByRow();
+        int previousRun = -1;
+        for (int row = 0; row < rowCount; row++) {
+            int sourceRun = sourceRuns[sourceRows[skippedCount + row]];
+            runsByRow[row] = (previousRun - sourceRun) >>> 31;
+            previousRun = sourceRun;
+        }
+        count = replaceFlagsByRuns(runsByRow, rowCount, starts);
+        hasRunsByRow = true;
+        for (int run = 0; run < count; run++) {
+            keyIds[run] = source.keyIds[sourceRuns[sourceRows[skippedCount + starts[run]]]];
+        }
+    }
+
+    /** Counts the bits of {@code mask} before the end of each run, and visits no row. */
+    private void selectByRank(KeyRuns source, long[] mask, int skippedCount, int rowCount) {
         int wordCount = RowMask.countWords(source.getRowCount());
         wordRanks = IntArrays.grow(wordRanks, wordCount, 0);
         for (int word = 0, rank = -skippedCount; word < wordCount; word++) {

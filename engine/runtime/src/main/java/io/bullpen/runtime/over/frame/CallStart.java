@@ -2,33 +2,54 @@ package io.bullpen.runtime.over.frame;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.BitSet;
+import java.util.function.Supplier;
 
 /** Hides the rows that each key had when the calls with one start time entered the plan. */
 public final class CallStart {
     private static final int END_OF_KEYS = 0;
 
+    private final ArgumentValues argument;
     private final OperatorKeys keys;
     private final RowHistory history;
-    /** The keys whose history may still have a hidden row. */
-    private final BitSet affectedKeys = new BitSet();
-
+    private final Supplier<Buffers> buffers;
+    /** By key ID. It is emptied once no history has a hidden row. */
     private long[] hiddenCounts = {};
 
+    private long countedBlockNumber = -1;
+    /** No key with a smaller ID still has a hidden row. */
+    private int firstAffectedKeyId;
+
+    private static final class Buffers {
+        int[] visibleCounts = {};
+    }
+
     public CallStart(ArgumentValues argument) {
+        this.argument = argument;
         keys = argument.getKeys();
         history = argument.getHistory();
+        buffers = keys.getBorrower().bindBuffer(Buffers.class, Buffers::new);
+    }
+
+    public void beginBlock() {
+        while (firstAffectedKeyId < Math.min(hiddenCounts.length, keys.size())) {
+            if (countVisibleRows(firstAffectedKeyId) < history.getSize(firstAffectedKeyId)) {
+                return;
+            }
+            firstAffectedKeyId++;
+        }
+        hiddenCounts = LongArrays.EMPTY_ARRAY;
     }
 
     public void clearKey(int keyId) {
-        affectedKeys.clear(keyId);
-        if (affectedKeys.isEmpty()) {
-            hiddenCounts = LongArrays.EMPTY_ARRAY;
+        if (keyId < hiddenCounts.length) {
+            hiddenCounts[keyId] = 0;
         }
     }
 
@@ -65,24 +86,32 @@ public final class CallStart {
     }
 
     boolean hidesRows() {
-        return !affectedKeys.isEmpty();
-    }
-
-    boolean hidesRows(int keyId) {
-        return affectedKeys.get(keyId);
+        return hiddenCounts.length > 0;
     }
 
     /** Returns how many of the retained rows of a key the calls see. */
     int countVisibleRows(int keyId) {
-        int retainedCount = history.getSize(keyId);
-        if (hidesRows(keyId)) {
-            long visibleCount = keys.getRowCount(keyId) - hiddenCounts[keyId];
-            if (visibleCount < retainedCount) {
-                return (int) visibleCount;
+        return limitToVisibleRows(keyId, history.getSize(keyId));
+    }
+
+    /** Returns {@link #countVisibleRows} for each run of the block. */
+    int[] getVisibleCounts() {
+        Buffers borrowed = buffers.get();
+        if (countedBlockNumber != keys.getBlockNumber() && hidesRows()) {
+            countedBlockNumber = keys.getBlockNumber();
+            KeyRuns runs = keys.getRuns();
+            int[] retainedCounts = argument.getBlockRings().getSizes();
+            borrowed.visibleCounts = IntArrays.grow(borrowed.visibleCounts, runs.getCount(), 0);
+            for (int run = 0; run < runs.getCount(); run++) {
+                borrowed.visibleCounts[run] = limitToVisibleRows(runs.getKeyId(run), retainedCounts[run]);
             }
-            clearKey(keyId);
         }
-        return retainedCount;
+        return hidesRows() ? borrowed.visibleCounts : argument.getBlockRings().getSizes();
+    }
+
+    private int limitToVisibleRows(int keyId, int retainedCount) {
+        long hiddenCount = keyId < hiddenCounts.length ? hiddenCounts[keyId] : 0;
+        return (int) Math.min(retainedCount, keys.getRowCount(keyId) - hiddenCount);
     }
 
     private void setVisibleCount(KeyChanges changes, int index, int visibleCount) {
@@ -90,7 +119,7 @@ public final class CallStart {
         if (changes.isSelected(index) && visibleCount < history.getSize(keyId)) {
             hiddenCounts = LongArrays.grow(hiddenCounts, keys.size());
             hiddenCounts[keyId] = keys.getRowCount(keyId) - visibleCount;
-            affectedKeys.set(keyId);
+            firstAffectedKeyId = Math.min(firstAffectedKeyId, keyId);
         }
     }
 }

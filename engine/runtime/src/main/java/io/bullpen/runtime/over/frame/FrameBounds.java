@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.Frame;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +48,24 @@ public final class FrameBounds {
         return range != null ? range.getMaxSize() : rowLimit;
     }
 
-    /** Returns false if the start time of the call shortens no frame. */
-    public boolean mayBeShortened() {
-        return start.hidesRows();
+    /** Returns the number of runs of the block for which {@link #differsFrom} is true, and writes them to {@code target}. */
+    public int listDifferingRuns(FrameBounds earlier, int[] target) {
+        int runCount = start.hidesRows() ? argument.getKeys().getRuns().getCount() : 0;
+        int[] visibleCounts = start.getVisibleCounts();
+        int[] earlierCounts = earlier.start.getVisibleCounts();
+        int[] rangeSizes = range != null ? range.getPreviousSizes() : null;
+        int count = 0;
+        for (int run = 0; run < runCount; run++) {
+            int earlierSize = Math.min(earlierCounts[run], rangeSizes != null ? rangeSizes[run] : rowLimit);
+            target[count] = run;
+            count += (visibleCounts[run] - earlierSize) >>> 31;
+        }
+        return count;
     }
 
     /** Returns true if a run of the block has other frames than under {@code earlier}, which has an earlier start time. */
     public boolean differsFrom(FrameBounds earlier, KeyRuns runs, int run) {
-        return start.hidesRows(runs.getKeyId(run)) && getPreviousSize(runs, run) != earlier.getPreviousSize(runs, run);
+        return start.hidesRows() && getPreviousSize(runs, run) != earlier.getPreviousSize(runs, run);
     }
 
     /** Returns the size of the bounded frame that precedes a run of the block. */
@@ -70,6 +81,10 @@ public final class FrameBounds {
         int[] previousSizes = frames.getPreviousSizes();
         if (!unbounded) {
             computePreviousSizes(runs, previousSizes);
+        }
+        if (range != null
+                && Arrays.equals(previousSizes, 0, runs.getCount(), range.getPreviousSizes(), 0, runs.getCount())) {
+            frames.confirmRangeSizes();
         }
         return frames;
     }
@@ -94,13 +109,10 @@ public final class FrameBounds {
 
     /** Is {@link #getPreviousSize} for all runs. */
     private void computePreviousSizes(KeyRuns runs, int[] sizes) {
-        int[] retainedCounts = argument.getBlockRings().getSizes();
+        int[] visibleCounts = start.getVisibleCounts();
         int[] rangeSizes = range != null ? range.getPreviousSizes() : null;
         for (int run = 0; run < runs.getCount(); run++) {
-            sizes[run] = Math.min(retainedCounts[run], rangeSizes != null ? rangeSizes[run] : rowLimit);
-        }
-        for (int run = 0; start.hidesRows() && run < runs.getCount(); run++) {
-            sizes[run] = Math.min(sizes[run], start.countVisibleRows(runs.getKeyId(run)));
+            sizes[run] = Math.min(visibleCounts[run], rangeSizes != null ? rangeSizes[run] : rowLimit);
         }
     }
 }

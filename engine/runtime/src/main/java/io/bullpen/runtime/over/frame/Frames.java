@@ -24,12 +24,15 @@ public final class Frames {
     private final ValueArray loadedValues = new ValueArray();
     private int[] selectedRangeSizes = {};
     private int[] previousSizes = {};
-    private int[] sizes = {};
+    private int[] sizeBuffer = {};
     private @Nullable ArgumentValues argument;
     private KeyRuns runs = selectedRuns;
     private ValueArray values = selectedValues;
     private RingList rings = selectedRings;
     private int rowLimit;
+    /** Is true if the start time of the call may make a frame smaller than its element of {@code rangeSizes}. */
+    private boolean shortened;
+
     private int @Nullable [] rangeSizes;
 
     public KeyRuns getRuns() {
@@ -51,8 +54,12 @@ public final class Frames {
 
     /** Returns the size of each row's bounded frame. */
     public int[] computeSizes() {
+        if (rangeSizes != null && !shortened) {
+            return rangeSizes;
+        }
         int rowCount = runs.getRowCount();
-        sizes = IntArrays.grow(sizes, rowCount, 0);
+        sizeBuffer = IntArrays.grow(sizeBuffer, rowCount, 0);
+        int[] sizes = sizeBuffer;
         int[] runsByRow = runs.getRunsByRow();
         int[] starts = runs.getStarts();
         for (int row = 0; row < rowCount; row++) {
@@ -143,7 +150,7 @@ public final class Frames {
 
     /** Returns the first value of each row's bounded frame. */
     public ValueArray loadFirstValues() {
-        computeSizes();
+        int[] sizes = computeSizes();
         prefetchOldestValues(runs::getLength);
         loadedValues.reset(runs.getRowCount(), values.isWide());
         RunCursor cursor = createCursor();
@@ -158,6 +165,7 @@ public final class Frames {
 
     /** Describes the whole block, apart from the previous sizes. */
     void reset(ArgumentValues blockArgument, int frameRowLimit, int @Nullable [] blockRangeSizes) {
+        shortened = true;
         argument = blockArgument;
         rowLimit = frameRowLimit;
         rangeSizes = blockRangeSizes;
@@ -165,6 +173,11 @@ public final class Frames {
         rings = blockArgument.getBlockRings();
         values = blockArgument.getBlock();
         previousSizes = IntArrays.grow(previousSizes, runs.getCount(), 0);
+    }
+
+    /** Notes that the call sees all rows of its RANGE frames. */
+    void confirmRangeSizes() {
+        shortened = false;
     }
 
     /** Reduces the whole block to {@code retainedRuns}. */
@@ -195,7 +208,7 @@ public final class Frames {
     }
 
     private void countLeavingValues(int[] leavingEnds) {
-        computeSizes();
+        int[] sizes = computeSizes();
         int rowCount = runs.getRowCount();
         for (int row = 1; row < rowCount; row++) {
             leavingEnds[row] = sizes[row - 1] + 1 - sizes[row];

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameColumn implements ColumnReader {
     private static final int MAX_READ_BALANCE = 4 * Vector.BATCH_CAPACITY;
+    /** If more than one in this many runs differ from those of the earliest call, none of its results is used. */
+    private static final int MIN_RUNS_PER_DIFFERING_RUN = 8;
 
     private final OperatorKeys keys;
     private final FrameBounds bounds;
@@ -31,10 +33,12 @@ public final class FrameColumn implements ColumnReader {
 
     private final RunResults runResults;
     private final IntArrayList pendingRuns = new IntArrayList();
+    private final Supplier<int[]> runBuffer;
     private FrameFunction function;
     /** The results of all rows of the block, once they have been computed. */
     private @Nullable ColumnReader blockResults;
 
+    private boolean functionSawBlock;
     private boolean blockWasRead;
     /** Is positive if most recent rows were in blocks that were read in full. Then no run is computed separately. */
     private int readBalance;
@@ -53,6 +57,7 @@ public final class FrameColumn implements ColumnReader {
         sumsWideValues = (aggregate == AggregateFunction.SUM || aggregate == AggregateFunction.AVG)
                 && argument.getType().kind() == TypeKind.DECIMAL
                 && argument.getType().precision() > Decimals.MAX_WORD_DIGITS;
+        runBuffer = keys.getBorrower().bindIndexArray();
         runResults = new RunResults(argument, call.aggregate().type());
         functionFactory = () -> FrameFunction.create(call, argument, bounds, sharesRecords);
         function = functionFactory.get();
@@ -85,7 +90,11 @@ public final class FrameColumn implements ColumnReader {
         KeyRuns runs = keys.getRuns();
         int[] rowRuns = runResults.findRuns(rows, count);
         for (int i = 0; i < count; i++) {
-            requestRun(runs, rowRuns[i]);
+            int run = rowRuns[i];
+            if ((i == 0 || run != rowRuns[i - 1])
+                    && (earliest == null || bounds.differsFrom(earliest.bounds, runs, run))) {
+                requestRun(runs, run);
+            }
         }
         computePendingRuns();
         runResults.gatherRows(rows, rowRuns, count, earliest, target);
@@ -110,15 +119,16 @@ public final class FrameColumn implements ColumnReader {
     /** Shows the function the runs that were not read, if it needs them. Precedes the block's append to the history. */
     public void finishBlock() {
         KeyRuns runs = keys.getRuns();
-        if (blockResults == null && bounds.isUnbounded() && runResults.isEmpty()) {
+        if (!functionSawBlock && bounds.isUnbounded() && runResults.isEmpty()) {
             function.skipResults(bounds.describeBlock());
-        } else if ((blockResults == null || earliest != null) && function.tracksAnyKey()) {
+        } else if (!functionSawBlock && function.tracksAnyKey()) {
             skipUnreadRuns(runs);
         }
         long rowCount = runs.getRowCount();
         readBalance =
                 Math.clamp(readBalance + (blockWasRead ? rowCount : -rowCount), -MAX_READ_BALANCE, MAX_READ_BALANCE);
         blockWasRead = false;
+        functionSawBlock = false;
         blockResults = null;
         runResults.clear();
     }
@@ -138,26 +148,43 @@ public final class FrameColumn implements ColumnReader {
 
     private ColumnReader computeBlock() {
         if (blockResults == null) {
-            blockResults = earliest == null && runResults.isEmpty()
-                    ? function.computeResults(bounds.describeBlock())
-                    : computeRemainingRuns();
+            blockResults = earliest != null ? shareResults(earliest) : computeRemainingRuns();
         }
         return blockResults;
     }
 
     private ColumnReader computeRemainingRuns() {
-        KeyRuns runs = keys.getRuns();
-        if (earliest == null || bounds.mayBeShortened()) {
-            for (int run = 0; run < runs.getCount(); run++) {
-                requestRun(runs, run);
-            }
-            computePendingRuns();
+        if (runResults.isEmpty()) {
+            functionSawBlock = true;
+            return function.computeResults(bounds.describeBlock());
         }
-        return earliest != null && runResults.isEmpty() ? earliest : runResults.assembleBlock(earliest);
+        KeyRuns runs = keys.getRuns();
+        for (int run = 0; run < runs.getCount(); run++) {
+            requestRun(runs, run);
+        }
+        computePendingRuns();
+        return runResults.assembleBlock(null);
+    }
+
+    private ColumnReader shareResults(FrameColumn other) {
+        KeyRuns runs = keys.getRuns();
+        int[] differingRuns = runBuffer.get();
+        int count = bounds.listDifferingRuns(other.bounds, differingRuns);
+        if (count == 0) {
+            return other;
+        }
+        if (count * MIN_RUNS_PER_DIFFERING_RUN > runs.getCount()) {
+            return computeRemainingRuns();
+        }
+        for (int i = 0; i < count; i++) {
+            requestRun(runs, differingRuns[i]);
+        }
+        computePendingRuns();
+        return runResults.assembleBlock(other);
     }
 
     private void requestRun(KeyRuns runs, int run) {
-        if ((earliest == null || bounds.differsFrom(earliest.bounds, runs, run)) && runResults.tryAddRun(runs, run)) {
+        if (runResults.tryAddRun(runs, run)) {
             pendingRuns.add(run);
         }
     }
@@ -171,13 +198,12 @@ public final class FrameColumn implements ColumnReader {
     }
 
     private void skipUnreadRuns(KeyRuns runs) {
-        for (int run = 0; run < runs.getCount(); run++) {
-            int keyId = runs.getKeyId(run);
-            if ((bounds.isUnbounded() || function.tracksKey(keyId)) && !runResults.hasRun(run)) {
+        for (int run = findStatefulRun(runs, 0); run < runs.getCount(); run = findStatefulRun(runs, run + 1)) {
+            if (!runResults.hasRun(run)) {
                 if (bounds.isUnbounded() || !isDueForRemoval(runs, run)) {
                     pendingRuns.add(run);
                 } else {
-                    function.removeKey(keyId);
+                    function.removeKey(runs.getKeyId(run));
                 }
             }
         }
@@ -194,5 +220,9 @@ public final class FrameColumn implements ColumnReader {
     private boolean isDueForRemoval(KeyRuns runs, int run) {
         long rowCount = keys.getRowCount(runs.getKeyId(run));
         return (rowCount ^ (rowCount + runs.getLength(run))) > 2L * bounds.getPreviousSize(runs, run);
+    }
+
+    private int findStatefulRun(KeyRuns runs, int firstRun) {
+        return bounds.isUnbounded() ? firstRun : function.findRun(runs, firstRun, /* tracked= */ true);
     }
 }

@@ -3,6 +3,7 @@ package io.bullpen.runtime.over.function;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
@@ -72,6 +73,15 @@ abstract class FrameFunction {
 
     final boolean tracksKey(int keyId) {
         return trackedKeys.get(keyId);
+    }
+
+    /** Returns the first run from {@code firstRun} for whose key {@link #tracksKey} is {@code tracked}, or the run count. */
+    final int findRun(KeyRuns runs, int firstRun, boolean tracked) {
+        int run = firstRun;
+        while (run < runs.getCount() && tracksKey(runs.getKeyId(run)) != tracked) {
+            run++;
+        }
+        return run;
     }
 
     final void trackKey(int keyId) {

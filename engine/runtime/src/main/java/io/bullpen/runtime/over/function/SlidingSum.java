@@ -147,17 +147,11 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
 
     private void trackKeys(Frames frames, Digits scratch) {
         KeyRuns runs = frames.getRuns();
-        for (int run = findUntrackedRun(runs, 0); run < runs.getCount(); run = findUntrackedRun(runs, run + 1)) {
+        for (int run = findRun(runs, 0, /* tracked= */ false);
+                run < runs.getCount();
+                run = findRun(runs, run + 1, /* tracked= */ false)) {
             sumPreviousFrame(frames, run, scratch);
         }
-    }
-
-    private int findUntrackedRun(KeyRuns runs, int firstRun) {
-        int run = firstRun;
-        while (run < runs.getCount() && tracksKey(runs.getKeyId(run))) {
-            run++;
-        }
-        return run;
     }
 
     private void sumPreviousFrame(Frames frames, int run, Digits scratch) {

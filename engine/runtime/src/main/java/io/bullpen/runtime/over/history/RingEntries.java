@@ -72,21 +72,30 @@ public final class RingEntries {
         return sum;
     }
 
-    /** A range jumps to its start, and back where it wraps. If it is empty or does not wrap, the next one overwrites that. */
+    /** A range jumps to its start, and back where it wraps. The jump of an empty range is overwritten by the next one. */
     private void computeJumps(RingList rings) {
+        int[] offsets = convertDistancesToOffsets(rings);
         long nextPair = 0;
         int entry = 0;
         for (int ring = 0; ring < rings.count; ring++) {
-            int capacity = rings.capacities[ring];
-            int offset = KeyRings.wrapIndex(rings.heads[ring] - distances[ring], capacity);
             int length = lengths[ring];
-            long pair = ((long) firstIndexes[ring] << Integer.SIZE) + rings.firstAddresses[ring] + offset;
-            int leadingCount = Math.min(length, capacity - offset);
-            jumps[entry] = pair - nextPair;
-            jumps[entry + leadingCount] = -capacity;
-            long endPair = pair + length * PAIR_STEP - (capacity & ((leadingCount - length) >> 31));
-            nextPair ^= (nextPair ^ endPair) & (-length >> 31);
+            long pair = ((long) firstIndexes[ring] << Integer.SIZE) | (rings.firstAddresses[ring] + offsets[ring]);
+            long jump = pair - nextPair;
+            jumps[entry] = jump;
+            nextPair += (jump + length * PAIR_STEP) & (-length >> 31);
+            int capacity = rings.capacities[ring];
+            if (length > capacity - offsets[ring]) {
+                jumps[entry + capacity - offsets[ring]] = -capacity;
+                nextPair -= capacity;
+            }
             entry += length;
         }
+    }
+
+    private int[] convertDistancesToOffsets(RingList rings) {
+        for (int ring = 0; ring < rings.count; ring++) {
+            distances[ring] = KeyRings.wrapIndex(rings.heads[ring] - distances[ring], rings.capacities[ring]);
+        }
+        return distances;
     }
 }

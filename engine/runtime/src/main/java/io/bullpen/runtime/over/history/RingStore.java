@@ -81,15 +81,42 @@ final class RingStore {
         RingLane[] newLanes =
                 Arrays.stream(lanes).map(lane -> lane.createEmptyCopy(length)).toArray(RingLane[]::new);
         usedAddressCount = 0;
-        for (int keyId = 0; keyId < keyCount; keyId++) {
+        for (int keyId = moveAdjacentRings(0, newLanes);
+                keyId < keyCount;
+                keyId = moveAdjacentRings(keyId + 1, newLanes)) {
             moveRing(keyId, chooseCompactCapacity(keyId), newLanes);
         }
         lanes = newLanes;
     }
 
+    /** Moves, in one copy, the adjacent rings from {@code firstKeyId} that keep their capacity. Returns the next key ID. */
+    private int moveAdjacentRings(int firstKeyId, RingLane[] targetLanes) {
+        int firstAddress = firstKeyId < rings.getKeyCount() ? rings.getFirstAddress(firstKeyId) : 0;
+        int count = 0;
+        int keyId = firstKeyId;
+        for (;
+                keyId < rings.getKeyCount() && rings.getFirstAddress(keyId) == firstAddress + count && !isSparse(keyId);
+                keyId++) {
+            rings.setExtent(keyId, usedAddressCount + count, rings.getCapacity(keyId));
+            count += rings.getCapacity(keyId);
+        }
+        for (int i = 0; i < lanes.length; i++) {
+            lanes[i].copyWords(firstAddress, targetLanes[i], usedAddressCount, count);
+        }
+        usedAddressCount += count;
+        return keyId;
+    }
+
+    private boolean isSparse(int keyId) {
+        return rings.getSize(keyId) < rings.getCapacity(keyId) / 4;
+    }
+
     private int chooseCompactCapacity(int keyId) {
+        if (!isSparse(keyId)) {
+            return rings.getCapacity(keyId);
+        }
         int size = rings.getSize(keyId);
-        return size == 0 ? 0 : Math.min(rings.getCapacity(keyId), roundCapacity(size + size / 2));
+        return size == 0 ? 0 : roundCapacity(2 * size);
     }
 
     private void moveRing(int keyId, int capacity, RingLane[] targetLanes) {

@@ -4,7 +4,6 @@ import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 
 /** Assigns dense IDs, in order of first use, to the keys that one operator uses of a shared table. */
 final class KeySubset {
@@ -44,7 +43,11 @@ final class KeySubset {
 
     /** Returns new vectors that hold the given keys. */
     Vector[] gatherKeys(int[] ids) {
-        return table.gatherKeys(Arrays.stream(ids).map(tableIds::getInt).toArray(), ids.length);
+        int[] translated = new int[ids.length];
+        for (int i = 0; i < ids.length; i++) {
+            translated[i] = tableIds.getInt(ids[i]);
+        }
+        return table.gatherKeys(translated, ids.length);
     }
 
     /** Makes this a subset of {@code newTable}, with the same keys and IDs. */

@@ -77,7 +77,7 @@ public final class OperatorKeys {
         subset.moveKeys(shared.getTable());
         KeyRuns runs = getRuns();
         if (input.sharesOrigin(rowCount)) {
-            runs.selectRows(shared.readRuns(), input.getOrigin().readMask(), input.getFirstSourceRow(), rowCount);
+            runs.selectRows(shared.readRuns(), input.getOrigin(), input.getFirstSourceRow(), rowCount);
         } else {
             runFinder.findRuns(rowCount, subset.getTable(), runs);
         }
@@ -143,6 +143,7 @@ public final class OperatorKeys {
 
     private void translateIds(int[] ids, int count) {
         subset.translateIds(ids, count);
+        sharedKeys.get().addUsedKeys(subset.size() - records.size());
         records.reserveKeys(subset.size());
     }
 }

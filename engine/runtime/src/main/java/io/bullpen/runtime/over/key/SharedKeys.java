@@ -32,8 +32,8 @@ final class SharedKeys {
     private @Nullable Step currentStep;
     /** Is false from the first use of the table in a step, after which it must not change. */
     private boolean choosingTable;
-    /** The sum of the key counts that were registered for the current step. */
-    private long registeredKeyCount;
+    /** The sum of the key counts of all operators. */
+    private long usedKeyCount;
 
     SharedKeys(List<Expression> keys, BatchScope scope) {
         this.scope = scope;
@@ -49,19 +49,23 @@ final class SharedKeys {
         if (!step.equals(currentStep)) {
             currentStep = step;
             choosingTable = true;
-            registeredKeyCount = 0;
+            usedKeyCount = 0;
         }
-        registeredKeyCount += keyCount;
+        usedKeyCount += keyCount;
         if (choosingTable && operatorTable.size() > table.size()) {
             table = operatorTable;
         }
     }
 
+    /** Notes that an operator has started to use {@code keyCount} more keys. */
+    void addUsedKeys(int keyCount) {
+        usedKeyCount += keyCount;
+    }
+
     KeyTable getTable() {
         if (choosingTable) {
             choosingTable = false;
-            if (table.size() > MAX_KEYS_PER_USED_KEY * registeredKeyCount
-                    && table.getRetainedBytes() > MIN_REPLACED_BYTES) {
+            if (table.size() > MAX_KEYS_PER_USED_KEY * usedKeyCount && table.getRetainedBytes() > MIN_REPLACED_BYTES) {
                 table = KeyTable.createShared(types);
             }
         }
@@ -75,7 +79,9 @@ final class SharedKeys {
 
     /** Returns the share of the table's memory of an operator with {@code keyCount} keys. */
     long getShareBytes(int keyCount) {
-        return table.getRetainedBytes() * keyCount / Math.max(registeredKeyCount, Math.max(table.size(), keyCount + 1));
+        return table.getRetainedBytes()
+                * keyCount
+                / Math.max(usedKeyCount, Math.max(table.size() / MAX_KEYS_PER_USED_KEY, keyCount + 1));
     }
 
     private KeyRuns findRuns() {

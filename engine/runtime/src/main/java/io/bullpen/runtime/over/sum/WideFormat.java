@@ -1,6 +1,5 @@
 package io.bullpen.runtime.over.sum;
 
-import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -8,6 +7,7 @@ import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.expression.MagnitudeBounds;
 import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.state.AggregateResults;
 import org.jspecify.annotations.Nullable;
 
 /** Integers or unscaled decimals with {@code scale} that need two digits. For frames of 200 rows, those hold 102 bits. */
@@ -46,15 +46,13 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
         long[] upper = sums.getLane(1);
         for (int row = 0; row < count; row++) {
             long valueCount = Counts.getCount(lower[row], countBits);
-            if (valueCount == 0) {
-                target.setMark(row, Vector.NULL);
-            } else {
-                long lowerSum = lower[row] >> countBits;
-                long low = (upper[row] << lowerBits) + lowerSum;
-                long carry = Long.compareUnsigned(low, lowerSum) < 0 ? 1 : 0;
-                long high = (upper[row] >> (Long.SIZE - lowerBits)) + carry;
-                Decimals.divideSum(0, high, low, scale, average ? valueCount : 1, target, row);
-            }
+
+            long lowerSum = lower[row] >> countBits;
+            long low = (upper[row] << lowerBits) + lowerSum;
+            long carry = Long.compareUnsigned(low, lowerSum) < 0 ? 1 : 0;
+            long high = (upper[row] >> (Long.SIZE - lowerBits)) + carry;
+            AggregateResults.writeIntegerQuotient(
+                    0, high, low, scale, average ? valueCount : Math.min(valueCount, 1), target, row);
         }
     }
 

@@ -2,11 +2,11 @@ package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.state.AggregateResults;
 import io.bullpen.runtime.state.ExactSum;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import java.util.List;
@@ -95,16 +95,8 @@ final class DoubleSumAccumulator implements Accumulator {
     /** Writes each group's rounded sum divided by its divisor. */
     void writeQuotients(int[] groups, int rowCount, IntToLongFunction divisors, Vector target) {
         for (int row = 0; row < rowCount; row++) {
-            long divisor = divisors.applyAsLong(groups[row]);
-            double rounded = roundSum(groups[row]);
-            if (divisor == 0 || !store.isPresent(presence, groups[row])) {
-                target.setMark(row, Vector.NULL);
-            } else if (Double.isInfinite(rounded)) {
-                target.setMark(row, Vector.toMark(EvaluationError.OVERFLOW));
-            } else {
-                // A negative quotient can underflow to -0.0, which adding zero turns into 0.0.
-                target.getWords()[row] = Double.doubleToRawLongBits(rounded / (double) divisor + 0.0);
-            }
+            long divisor = store.isPresent(presence, groups[row]) ? divisors.applyAsLong(groups[row]) : 0;
+            AggregateResults.writeDoubleQuotient(roundSum(groups[row]), divisor, target, row);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.state.AggregateResults;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
@@ -148,13 +148,10 @@ final class IntegerSumAccumulator implements Accumulator {
         int scale = argument.type().scale();
         for (int row = 0; row < rowCount; row++) {
             int group = groups[row];
-            long divisor = divisors.applyAsLong(group);
+            long divisor = store.isPresent(presence, group) ? divisors.applyAsLong(group) : 0;
             long low = store.getWord(group, offset);
-            if (divisor == 0 || !store.isPresent(presence, group)) {
-                target.setMark(row, Vector.NULL);
-            } else {
-                Decimals.divideSum(getCarry(group, low), getHighWord(group, low), low, scale, divisor, target, row);
-            }
+            AggregateResults.writeIntegerQuotient(
+                    getCarry(group, low), getHighWord(group, low), low, scale, divisor, target, row);
         }
     }
 
