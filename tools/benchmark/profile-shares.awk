@@ -3,7 +3,7 @@
 # all samples count, which excludes the warm-up and the closing of the last windows.
 
 BEGIN {
-    add_stage("output_lz4", "Lz4Payload|AdjacentRecordCompressor|AdjacentMatchFinder|LZ4_compress")
+    add_stage("output_lz4", "Lz4Payload|RecordFramer|LZ4_compress")
     add_stage("source_lz4", "BatchDecompressor|Lz4BlockInputStream|LZ4_decompress")
     add_stage("kafka", "^io/bullpen/kafka/|^org/apache/kafka/")
     add_stage("decoding", "RowDecoder")

@@ -12,7 +12,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the records of fetched batches in place. {@link RecordBlock} shows their layout. */
+/** Reads the records of fetched batches in place. {@link RecordFramer} shows their layout. */
 public final class BatchCursor implements RecordCursor {
     private final Iterator<IncomingBatch> batches;
     private final long startOffset;

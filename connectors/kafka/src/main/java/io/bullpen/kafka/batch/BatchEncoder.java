@@ -27,9 +27,7 @@ public final class BatchEncoder {
     private final int maxPayloadBytes;
     private final int maxFramedBytes;
     private final Map<String, Integer> maxFramedBytesByTopic = new ConcurrentHashMap<>();
-    private final RecordBlock block = new RecordBlock();
-    private int recordCount;
-    private int framedBytes;
+    private final RecordFramer framer = new RecordFramer();
 
     /**
      * {@code compression} is {@code NONE} or {@code LZ4}. A partition takes one batch per round of replication, so a
@@ -41,7 +39,7 @@ public final class BatchEncoder {
         boolean compressed = compression == CompressionType.LZ4;
         payload = compressed ? new Lz4Payload() : new BatchPayload.Uncompressed();
         maxPayloadBytes = compressed ? maxCompressedBytes : MAX_UNCOMPRESSED_PAYLOAD_BYTES;
-        maxFramedBytes = Math.min(MAX_COMPRESSION_RATIO * maxPayloadBytes, RecordBlock.MAX_BATCH_BYTES);
+        maxFramedBytes = Math.min(MAX_COMPRESSION_RATIO * maxPayloadBytes, RecordFramer.MAX_BATCH_BYTES);
     }
 
     /** Limits the uncompressed size of later batches for {@code topic}. Any thread may call it. */
@@ -76,8 +74,7 @@ public final class BatchEncoder {
         BatchSet batches = new BatchSet(pool);
         for (LogPartition partition : partitions) {
             payload.getFramedRecords().writeSlice(record.toSlice());
-            recordCount = 1;
-            finishBatch(partition, batches);
+            finishBatch(partition, 1, batches);
         }
         return batches;
     }
@@ -88,29 +85,29 @@ public final class BatchEncoder {
             int end = slice.offset() + slice.length();
             int index = slice.offset();
             while (index < end) {
-                int freeBytes = Math.min(maxPayloadBytes - payload.getLength(), framedLimit - framedBytes);
-                block.selectRecords(slice.array(), index, end, recordCount, freeBytes);
-                if (block.getMaxFramedBytes() > freeBytes && recordCount > 0) {
-                    finishBatch(partition, batches);
+                int requiredBytes = RecordFramer.getMaxFramedBytes(slice.array(), index);
+                int batchFreeBytes = Math.min(maxPayloadBytes - payload.getLength(), framedLimit - framer.getByteCount());
+                int blockFreeBytes = BatchPayload.BLOCK_BYTES - payload.getPendingBytes();
+                if (requiredBytes > batchFreeBytes && framer.getRecordCount() > 0) {
+                    finishBatch(partition, framer.getRecordCount(), batches);
+                } else if (requiredBytes > blockFreeBytes && payload.getPendingBytes() > 0) {
+                    payload.finishBlock();
                 } else {
-                    payload.appendBlock(block, partition.topic());
-                    recordCount += block.recordCount;
-                    framedBytes += block.getMaxFramedBytes();
-                    index = block.getEnd();
+                    int maxBytes = Math.max(requiredBytes, Math.min(batchFreeBytes, blockFreeBytes));
+                    index = framer.frameRecords(slice.array(), index, end, payload.getFramedRecords(), maxBytes);
                 }
             }
         }
-        if (recordCount > 0) {
-            finishBatch(partition, batches);
+        if (framer.getRecordCount() > 0) {
+            finishBatch(partition, framer.getRecordCount(), batches);
         }
     }
 
-    private void finishBatch(LogPartition partition, BatchSet batches) {
+    private void finishBatch(LogPartition partition, int recordCount, BatchSet batches) {
         ByteSlice bytes = payload.finishPayload();
         ByteBuffer buffer = batches.allocateBuffer(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + bytes.length());
         buffer.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, bytes.array(), bytes.offset(), bytes.length());
         batches.addBatch(partition, new OutgoingBatch(buffer, recordCount, compression, System.currentTimeMillis()));
-        recordCount = 0;
-        framedBytes = 0;
+        framer.beginBatch();
     }
 }

@@ -5,10 +5,16 @@ import io.bullpen.data.ByteWriter;
 
 /** Builds the part of a record batch that follows its header, for one batch after another. */
 sealed interface BatchPayload permits BatchPayload.Uncompressed, Lz4Payload {
+    /** The largest block that the header of an LZ4 frame declares. It fits in the processor's cache. */
+    int BLOCK_BYTES = 64 << 10;
+
     /** Returns the buffer to which the caller may append framed records. */
     ByteWriter getFramedRecords();
 
-    void appendBlock(RecordBlock block, String topic);
+    /** Returns the size of the framed records that wait for {@link #finishBlock}. */
+    int getPendingBytes();
+
+    void finishBlock();
 
     /** Returns the current length, in which records that are not yet compressed count in full. */
     int getLength();
@@ -26,9 +32,12 @@ sealed interface BatchPayload permits BatchPayload.Uncompressed, Lz4Payload {
         }
 
         @Override
-        public void appendBlock(RecordBlock block, String topic) {
-            block.frameRecords(records);
+        public int getPendingBytes() {
+            return 0;
         }
+
+        @Override
+        public void finishBlock() {}
 
         @Override
         public int getLength() {

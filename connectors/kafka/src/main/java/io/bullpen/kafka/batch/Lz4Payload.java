@@ -22,25 +22,12 @@ final class Lz4Payload implements BatchPayload {
 
     private static final int UNCOMPRESSED_FLAG = 1 << 31;
 
-    /** Fewer records do not pay for a block of their own, so they are compressed together with the next ones. */
-    private static final int MIN_ADJACENT_RECORDS = 100;
+    private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
 
-    private static final int MIN_LIBRARY_BYTES = RecordBlock.MAX_BYTES / 2;
-
-    /** At this many topics, the choices are discarded and sampled again. */
-    private static final int MAX_TOPIC_COUNT = 1 << 14;
-
-    private final LZ4Compressor libraryCompressor = LZ4Factory.fastestInstance().fastCompressor();
-    private final AdjacentRecordCompressor adjacentCompressor = new AdjacentRecordCompressor();
-    private final Map<String, CompressorChoice> choicesByTopic = new HashMap<>();
-
-    /** The records that follow the contents of {@link #frame}, and that the library will compress. */
+    /** The records that follow the contents of {@link #frame}. */
     private final ByteWriter pending = new ByteWriter();
 
     private final ByteWriter frame = new ByteWriter();
-
-    /** The choice for which {@link #pending} is a sample. */
-    private @Nullable CompressorChoice sampledChoice;
 
     Lz4Payload() {
         frame.writeBytes(HEADER, 0, HEADER.length);
@@ -52,18 +39,26 @@ final class Lz4Payload implements BatchPayload {
     }
 
     @Override
-    public void appendBlock(RecordBlock block, String topic) {
-        if (block.recordCount >= MIN_ADJACENT_RECORDS && AdjacentRecordCompressor.canCompress(block)) {
-            if (tryAppendAdjacent(block, getChoice(topic))) {
-                return;
+    public int getPendingBytes() {
+        return pending.getLength();
+    }
+
+    @Override
+    public void finishBlock() {
+        for (int start = 0; start < pending.getLength(); start += BLOCK_BYTES) {
+            int length = Math.min(BLOCK_BYTES, pending.getLength() - start);
+            byte[] target = frame.reserve(Integer.BYTES + compressor.maxCompressedLength(length));
+            int compressedLength =
+                    compressor.compress(pending.getArray(), start, length, target, frame.getLength() + Integer.BYTES);
+            if (compressedLength < length) {
+                frame.writeInt(compressedLength);
+                frame.setLength(frame.getLength() + compressedLength);
+            } else {
+                frame.writeInt(length | UNCOMPRESSED_FLAG);
+                frame.writeBytes(pending.getArray(), start, length);
             }
-        } else if (sampledChoice != null) {
-            compressPending();
         }
-        block.frameRecords(pending);
-        if (pending.getLength() >= MIN_LIBRARY_BYTES) {
-            compressPending();
-        }
+        pending.setLength(0);
     }
 
     @Override
@@ -73,75 +68,10 @@ final class Lz4Payload implements BatchPayload {
 
     @Override
     public ByteSlice finishPayload() {
-        compressPending();
+        finishBlock();
         frame.writeInt(0);
         ByteSlice payload = frame.toSlice();
         frame.setLength(HEADER.length);
         return payload;
-    }
-
-    private CompressorChoice getChoice(String topic) {
-        if (choicesByTopic.size() == MAX_TOPIC_COUNT) {
-            choicesByTopic.clear();
-        }
-        return choicesByTopic.computeIfAbsent(topic, _ -> new CompressorChoice());
-    }
-
-    /** Returns false if the library has to compress {@code block}, by choice or as a sample. */
-    private boolean tryAppendAdjacent(RecordBlock block, CompressorChoice choice) {
-        if (choice.isSampleDue()) {
-            if (sampledChoice == null) {
-                compressPending();
-                sampledChoice = choice;
-            }
-            choice.addSampledBlock(block.recordCount, Integer.BYTES + compressAdjacent(block));
-            return false;
-        }
-        choice.countUnsampledBlock(block.recordCount);
-        if (!choice.prefersAdjacent()) {
-            return false;
-        }
-        compressPending();
-        keepBlock(compressAdjacent(block));
-        return true;
-    }
-
-    private void compressPending() {
-        int previousLength = frame.getLength();
-        for (int start = 0; start < pending.getLength(); start += RecordBlock.MAX_BYTES) {
-            int length = Math.min(RecordBlock.MAX_BYTES, pending.getLength() - start);
-            int compressedLength = compressByLibrary(start, length);
-            if (compressedLength < length) {
-                keepBlock(compressedLength);
-            } else {
-                frame.writeInt(length | UNCOMPRESSED_FLAG);
-                frame.writeBytes(pending.getArray(), start, length);
-            }
-        }
-        pending.setLength(0);
-        if (sampledChoice != null) {
-            sampledChoice.finishSample(frame.getLength() - previousLength);
-            sampledChoice = null;
-        }
-    }
-
-    private int compressAdjacent(RecordBlock block) {
-        byte[] target = reserveBlock(block.getMaxFramedBytes() + AdjacentRecordCompressor.OVERRUN_BYTES);
-        return adjacentCompressor.compressBlock(block, target, frame.getLength() + Integer.BYTES);
-    }
-
-    private int compressByLibrary(int start, int length) {
-        return libraryCompressor.compress(
-                pending.getArray(), start, length, reserveBlock(length), frame.getLength() + Integer.BYTES);
-    }
-
-    private byte[] reserveBlock(int uncompressedLength) {
-        return frame.reserve(Integer.BYTES + libraryCompressor.maxCompressedLength(uncompressedLength));
-    }
-
-    /** Adds the block that a compressor has last written after the end of the frame. */
-    private void keepBlock(int compressedLength) {
-        frame.writeInt(compressedLength);
-        frame.setLength(frame.getLength() + compressedLength);
     }
 }
