@@ -30,7 +30,16 @@ public final class Digits {
 
     /** Writes a non-negative value without leading zeros, and returns the index after it. */
     static int putNumber(byte[] target, int index, long value) {
-        return putPadded(target, index, value, countDigits(value));
+        return value < GROUP
+                ? putGroup(target, index, formatGroup(value), 1)
+                : putPadded(target, index, value, countDigits(value));
+    }
+
+    /** Writes the eight {@code digits} without leading zeros, but at least {@code minWidth} of them. */
+    private static int putGroup(byte[] target, int index, long digits, int minWidth) {
+        int zeroCount = Math.min(Long.numberOfTrailingZeros(digits ^ (Utf8.LOW_BITS * '0')) >>> 3, Long.BYTES - minWidth);
+        ByteWriter.putLong(target, index, digits >>> (Byte.SIZE * zeroCount));
+        return index + Long.BYTES - zeroCount;
     }
 
     private static int countDigits(long value) {
@@ -66,18 +75,22 @@ public final class Digits {
         target[index] = '-';
         int start = index + (int) (value >>> 63);
         long magnitude = Math.abs(value);
+        return scale == 0 ? putNumber(target, start, magnitude) : putWithPoint(target, start, magnitude, scale);
+    }
 
-        if (scale == 0) {
-            return putNumber(target, start, magnitude);
+    /** Writes a point before the last {@code scale} digits. Divides only by a constant, which is a multiplication. */
+    private static int putWithPoint(byte[] target, int index, long magnitude, int scale) {
+        long leading = magnitude / GROUP;
+        long lastDigits = formatGroup(magnitude - leading * GROUP);
+        if (scale >= Long.BYTES) {
+            return putGroup(target, putWithPoint(target, index, leading, scale - Long.BYTES), lastDigits, Long.BYTES);
         }
-        long integer = 0;
-        if (scale <= Decimals.MAX_WORD_DIGITS) {
-            integer = magnitude / Decimals.getPowerOfTen(scale);
-            magnitude -= integer * Decimals.getPowerOfTen(scale);
-        }
-        int point = putNumber(target, start, integer);
-        target[point] = '.';
-        return putPadded(target, point + 1, magnitude, scale);
+        int end = leading == 0
+                ? putGroup(target, index, lastDigits, scale + 1)
+                : putGroup(target, putNumber(target, index, leading), lastDigits, Long.BYTES);
+        long pointAndFraction = ((lastDigits >>> (Byte.SIZE * (Long.BYTES - 1 - scale))) & ~0xFFL) | '.';
+        ByteWriter.putLong(target, end - scale, pointAndFraction);
+        return end + 1;
     }
 
     /** Writes any decimal or integer, without an exponent. */

@@ -64,7 +64,9 @@ public final class FieldReader {
 
     /** Undoes a NULL, for a format in which a later field can replace an earlier one. */
     public void clearNull(int row) {
-        target.setMark(row, Vector.PRESENT);
+        if (target.getMark(row) != Vector.PRESENT) {
+            target.setMark(row, Vector.PRESENT);
+        }
     }
 
     /** Stores a valid word of the column's type. */

@@ -1,5 +1,9 @@
 package io.bullpen.formats.json;
 
+import io.bullpen.data.TypeKind;
+import io.bullpen.formats.FieldReader;
+import io.bullpen.formats.NumberParser;
+import java.util.Objects;
 import io.bullpen.data.Hashing;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.Selection;
@@ -18,13 +22,24 @@ final class JsonMember {
     private final Selection.Member member;
     private final JsonValueReader reader;
     private final long exactNameHash;
+    private final NumberParser number;
+
+    /** The reader of the column, if the member is a column that takes strings. */
+    private final @Nullable FieldReader scalarReader;
+
+    private final boolean takesNumbers;
     private byte match;
     private long matchedNameHash;
     private @Nullable InvalidRecordException problem;
 
-    JsonMember(Selection.Member member, JsonValueReader reader) {
+    JsonMember(Selection.Member member, JsonValueReader reader, NumberParser number) {
         this.member = member;
         this.reader = reader;
+        this.number = number;
+        FieldReader firstReader = member.selection().listReaders().getFirst();
+        TypeKind kind = firstReader.getColumn().type().kind();
+        scalarReader = member.selection() instanceof Selection.Value && kind != TypeKind.BOOLEAN ? firstReader : null;
+        takesNumbers = kind != TypeKind.VARCHAR;
         byte[] name = member.step().name().getBytes(StandardCharsets.UTF_8);
         exactNameHash = Hashing.hashBytes(name, 0, name.length);
     }
@@ -46,14 +61,37 @@ final class JsonMember {
         problem = reader.readValue(row);
     }
 
-    /** Is {@link JsonValueReader#tryReadScalar} for the value of a name, which must equal this member's exactly. */
-    int tryReadScalar(long nameHash, byte[] source, int start, int end, int row) {
-        if (nameHash != exactNameHash) {
-            return -1;
-        }
+    boolean isScalarNamed(long nameHash) {
+        return scalarReader != null && nameHash == exactNameHash;
+    }
+
+    /**
+     * Stores the number or the unescaped ASCII string at {@code start} without the scanner, and returns the index after
+     * it. Returns -1 for any other value or a problem, which {@link #offerValue} then has to read. Requires {@link
+     * #isScalarNamed}.
+     */
+    int tryReadScalar(byte[] source, int start, int end, int row) {
+        FieldReader target = Objects.requireNonNull(scalarReader);
         match = EXACT;
         problem = null;
-        return reader.tryReadScalar(source, start, end, row);
+        target.clearNull(row);
+        try {
+            if (start < end && source[start] == '"') {
+                int textEnd = JsonScanner.skipAsciiText(source, start + 1, end);
+                if (textEnd == end || source[textEnd] != '"') {
+                    return -1;
+                }
+                target.storeText(source, start + 1, textEnd, row);
+                return textEnd + 1;
+            }
+            int next = takesNumbers ? number.parsePrefix(source, start, end) : -1;
+            if (next >= 0) {
+                target.storeNumber(number, source, row);
+            }
+            return next;
+        } catch (InvalidRecordException _) {
+            return -1;
+        }
     }
 
     /** Returns the problem of the value that counts, if any. */

@@ -34,7 +34,7 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
         Arrays.fill(membersByName, NO_MEMBERS);
         for (int i = 0; i < members.length; i++) {
             Selection.Member member = selection.members().get(i);
-            members[i] = new JsonMember(member, new JsonValueReader(scanner, member.selection(), depth));
+            members[i] = new JsonMember(member, new JsonValueReader(scanner, member.selection(), depth), scanner.number);
             int code = foldedNames.intern(Utf8.foldCase(member.step().name()));
             membersByName[code] = Stream.concat(Arrays.stream(membersByName[code]), Stream.of(members[i]))
                     .toArray(JsonMember[]::new);
@@ -65,6 +65,9 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
             MemberPrediction prediction = predictions[predictionIndex];
             if (prediction.matchesInput(source, index, end)) {
                 index += prediction.getLength();
+            } else if (predictionIndex > 0 && index < end && source[index] == '}') {
+                scanner.setIndex(index + 1);
+                return;
             } else {
                 scanner.setIndex(index);
                 if (!scanner.readMemberName(predictionIndex == 0)) {
@@ -74,11 +77,9 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
                 index = scanner.getIndex();
             }
             int code = prediction.getNameCode();
-            JsonMember[] candidates = code >= 0 ? membersByName[code] : NO_MEMBERS;
-            int next = candidates.length == 1
-                    ? candidates[0].tryReadScalar(prediction.getNameHash(), source, index, end, row)
-                    : -1;
-            index = next >= 0 ? next : readValue(candidates, prediction.getNameHash(), index, row);
+            JsonMember scalarMember = prediction.getScalarMember();
+            int next = scalarMember == null ? -1 : scalarMember.tryReadScalar(source, index, end, row);
+            index = next >= 0 ? next : readValue(code >= 0 ? membersByName[code] : NO_MEMBERS, prediction.getNameHash(), index, row);
             if (code >= 0) {
                 predictionIndex = (code + 1) * PREDICTIONS_PER_NAME;
             } else if ((predictionIndex + 1) % PREDICTIONS_PER_NAME != 0) {
@@ -105,11 +106,10 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
         int nameStart = scanner.getTextStart();
         int length = scanner.getTextEnd() - nameStart;
         Utf8.foldCase(name, nameStart, length, foldedName.reserve(length));
+        int code = foldedNames.findCode(foldedName.getArray(), 0, length);
+        long nameHash = Hashing.hashBytes(name, nameStart, length);
+        boolean scalar = code >= 0 && membersByName[code].length == 1 && membersByName[code][0].isScalarNamed(nameHash);
         prediction.recordMember(
-                scanner.getSource(),
-                start,
-                scanner.getIndex(),
-                foldedNames.findCode(foldedName.getArray(), 0, length),
-                Hashing.hashBytes(name, nameStart, length));
+                scanner.getSource(), start, scanner.getIndex(), code, nameHash, scalar ? membersByName[code][0] : null);
     }
 }

@@ -63,34 +63,6 @@ final class JsonValueReader {
         }
     }
 
-    /**
-     * Stores the number or the unescaped ASCII string at {@code start} without the scanner, and returns the index after
-     * it. Returns -1 for any other value or a problem, which {@link #readValue} then has to read.
-     */
-    int tryReadScalar(byte[] source, int start, int end, int row) {
-        if (container != null || kind == TypeKind.BOOLEAN || start == end) {
-            return -1;
-        }
-        firstReader.clearNull(row);
-        try {
-            if (source[start] == '"') {
-                int textEnd = JsonScanner.skipAsciiText(source, start + 1, end);
-                if (textEnd == end || source[textEnd] != '"') {
-                    return -1;
-                }
-                firstReader.storeText(source, start + 1, textEnd, row);
-                return textEnd + 1;
-            }
-            int next = kind == TypeKind.VARCHAR ? -1 : scanner.number.parsePrefix(source, start, end);
-            if (next >= 0) {
-                firstReader.storeNumber(scanner.number, source, row);
-            }
-            return next;
-        } catch (InvalidRecordException _) {
-            return -1;
-        }
-    }
-
     /** Is {@link #readValue} where anything but the selected kind of container is a syntax error. */
     @Nullable
     InvalidRecordException readContainer(int row) throws InvalidRecordException {

@@ -1,5 +1,6 @@
 package io.bullpen.formats.json;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.ByteReader;
 import java.util.Arrays;
 
@@ -15,6 +16,9 @@ final class MemberPrediction {
     private int length;
     private int nameCode;
     private long nameHash;
+    private @Nullable JsonMember scalarMember;
+    private long firstWord;
+    private long secondWord;
     private long firstMask;
     private long secondMask;
 
@@ -32,6 +36,12 @@ final class MemberPrediction {
         return nameHash;
     }
 
+    /** Returns the only member that the name selects, if it matches exactly and takes a string or a number. */
+    @Nullable
+    JsonMember getScalarMember() {
+        return scalarMember;
+    }
+
     boolean matchesInput(byte[] source, int index, int end) {
         if (length == 0 || length > end - index) {
             return false;
@@ -39,16 +49,19 @@ final class MemberPrediction {
         if (length > INLINE_LENGTH || source.length - index < INLINE_LENGTH) {
             return Arrays.equals(source, index, index + length, bytes, 0, length);
         }
-        long first = ByteReader.getLong(source, index) ^ ByteReader.getLong(bytes, 0);
-        long second = ByteReader.getLong(source, index + Long.BYTES) ^ ByteReader.getLong(bytes, Long.BYTES);
+        long first = ByteReader.getLong(source, index) ^ firstWord;
+        long second = ByteReader.getLong(source, index + Long.BYTES) ^ secondWord;
         return ((first & firstMask) | (second & secondMask)) == 0;
     }
 
-    void recordMember(byte[] source, int start, int end, int newNameCode, long newNameHash) {
+    void recordMember(byte[] source, int start, int end, int newNameCode, long newNameHash, @Nullable JsonMember newScalarMember) {
+        scalarMember = newScalarMember;
         nameCode = newNameCode;
         nameHash = newNameHash;
         length = end - start <= MAX_LENGTH ? end - start : 0;
         System.arraycopy(source, start, bytes, 0, length);
+        firstWord = ByteReader.getLong(bytes, 0);
+        secondWord = ByteReader.getLong(bytes, Long.BYTES);
         firstMask = createMask(length);
         secondMask = createMask(Math.max(0, length - Long.BYTES));
     }
