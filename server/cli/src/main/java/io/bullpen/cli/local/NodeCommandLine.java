@@ -26,9 +26,7 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         if (node.role() == Role.BROKER) {
             options.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
         }
-        if (node.role() != Role.COORDINATOR) {
-            options.addAll(readOptionFile("collector"));
-        }
+        options.addAll(readOptionFile(node.role() == Role.COORDINATOR ? "coordinator" : "collector"));
         if (node.role() != Role.COORDINATOR && topology.pinWorkers()) {
             // A node with cores of its own gets its memory at the start too, so that no step waits for page faults.
             options.addAll(List.of("-Xms" + chooseHeapSize(), "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
