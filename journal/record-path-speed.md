@@ -113,3 +113,26 @@ C2 took 845 ms for the `formats` package before, 579 ms with a column at a time,
 - Classifying a decoded record costs about 15 ns, and could become a few loops over arrays.
 - The Kafka client and the gathers before the encoders are unchanged. In one run, about a quarter of C2's elapsed time went to code that
   runs once per request, such as `NetworkClient.poll`, much of it after the last event. Keeping that code out of C2 was not tried.
+
+## The compressor is removed
+
+`AdjacentRecordCompressor` was built on the moving averages of `standard.sql`. The mixes' rows have doubles and long decimals, and little in
+common with their predecessors. Here every step's results from `bench-graph` (two tasks, 500,000 events/s) pass through each `BatchEncoder` in turn, from a
+cold cache, in one JVM on a 32-vCPU AMD EPYC VM with all cores busy. The figures are ns and bytes per row, from one run.
+
+| results | both compressors (f670ea0) | the library alone (kept) | acceleration 3 | acceleration 8 |
+| --- | --- | --- | --- | --- |
+| mix 1 | 100; 25.5 | 90; 25.5 | 74; 27.1 | 70; 28.6 |
+| mix 2 | 103; 26.5 | 92; 26.5 | 88; 27.2 | 73; 32.0 |
+| mix 4 | 106; 27.1 | 95; 27.1 | 83; 29.0 | 73; 34.4 |
+| mix 5 | 96; 26.6 | 91; 26.6 | 80; 27.3 | 55; 33.4 |
+| mix 6 | 80; 21.2 | 81; 20.6 | 74; 21.9 | 67; 23.6 |
+| mix 5 as JSON | 231; 41.5 | 212; 41.5 | 189; 43.5 | 168; 48.9 |
+| `standard.sql` as JSON | 203; 33.3 | 171; 33.3 | 166; 34.7 | 168; 38.0 |
+| `standard.sql` | 70; 22.2 | **98**; 21.1 | 90; 22.3 | 78; 25.0 |
+
+Equal sizes show that four of the five mixes never chose it, and only paid for its separate pass over the records. `RecordFramer` now
+frames in one pass. **The main job loses about 75 ns per event**: its worker took 96.8 and 100.0 CPU-seconds for 60 million events, against 92.5 and
+97.4 in simultaneous runs. Its output is 5% smaller.
+
+Acceleration was rejected again. It saves 20 to 40 ns per event, adds 3 to 7% to every replica's disk and network traffic, and needs native state that must be closed.

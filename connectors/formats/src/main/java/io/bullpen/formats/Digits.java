@@ -37,7 +37,8 @@ public final class Digits {
 
     /** Writes the eight {@code digits} without leading zeros, but at least {@code minWidth} of them. */
     private static int putGroup(byte[] target, int index, long digits, int minWidth) {
-        int zeroCount = Math.min(Long.numberOfTrailingZeros(digits ^ (Utf8.LOW_BITS * '0')) >>> 3, Long.BYTES - minWidth);
+        int zeroCount =
+                Math.min(Long.numberOfTrailingZeros(digits ^ (Utf8.LOW_BITS * '0')) >>> 3, Long.BYTES - minWidth);
         ByteWriter.putLong(target, index, digits >>> (Byte.SIZE * zeroCount));
         return index + Long.BYTES - zeroCount;
     }

@@ -1,13 +1,13 @@
 package io.bullpen.formats.json;
 
+import io.bullpen.data.Hashing;
 import io.bullpen.data.TypeKind;
 import io.bullpen.formats.FieldReader;
-import io.bullpen.formats.NumberParser;
-import java.util.Objects;
-import io.bullpen.data.Hashing;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.NumberParser;
 import io.bullpen.formats.Selection;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A selected member of a JSON object, with what the current object has supplied for it so far. */

@@ -34,7 +34,8 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
         Arrays.fill(membersByName, NO_MEMBERS);
         for (int i = 0; i < members.length; i++) {
             Selection.Member member = selection.members().get(i);
-            members[i] = new JsonMember(member, new JsonValueReader(scanner, member.selection(), depth), scanner.number);
+            members[i] =
+                    new JsonMember(member, new JsonValueReader(scanner, member.selection(), depth), scanner.number);
             int code = foldedNames.intern(Utf8.foldCase(member.step().name()));
             membersByName[code] = Stream.concat(Arrays.stream(membersByName[code]), Stream.of(members[i]))
                     .toArray(JsonMember[]::new);
@@ -79,7 +80,9 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
             int code = prediction.getNameCode();
             JsonMember scalarMember = prediction.getScalarMember();
             int next = scalarMember == null ? -1 : scalarMember.tryReadScalar(source, index, end, row);
-            index = next >= 0 ? next : readValue(code >= 0 ? membersByName[code] : NO_MEMBERS, prediction.getNameHash(), index, row);
+            index = next >= 0
+                    ? next
+                    : readValue(code >= 0 ? membersByName[code] : NO_MEMBERS, prediction.getNameHash(), index, row);
             if (code >= 0) {
                 predictionIndex = (code + 1) * PREDICTIONS_PER_NAME;
             } else if ((predictionIndex + 1) % PREDICTIONS_PER_NAME != 0) {

@@ -1,8 +1,8 @@
 package io.bullpen.formats.json;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.ByteReader;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that last led from one JSON value to the next, such as {@code , "price": }, and the name in them.
@@ -54,7 +54,13 @@ final class MemberPrediction {
         return ((first & firstMask) | (second & secondMask)) == 0;
     }
 
-    void recordMember(byte[] source, int start, int end, int newNameCode, long newNameHash, @Nullable JsonMember newScalarMember) {
+    void recordMember(
+            byte[] source,
+            int start,
+            int end,
+            int newNameCode,
+            long newNameHash,
+            @Nullable JsonMember newScalarMember) {
         scalarMember = newScalarMember;
         nameCode = newNameCode;
         nameHash = newNameHash;

@@ -86,7 +86,8 @@ public final class BatchEncoder {
             int index = slice.offset();
             while (index < end) {
                 int requiredBytes = RecordFramer.getMaxFramedBytes(slice.array(), index);
-                int batchFreeBytes = Math.min(maxPayloadBytes - payload.getLength(), framedLimit - framer.getByteCount());
+                int batchFreeBytes =
+                        Math.min(maxPayloadBytes - payload.getLength(), framedLimit - framer.getByteCount());
                 int blockFreeBytes = BatchPayload.BLOCK_BYTES - payload.getPendingBytes();
                 if (requiredBytes > batchFreeBytes && framer.getRecordCount() > 0) {
                     finishBatch(partition, framer.getRecordCount(), batches);

@@ -2,12 +2,9 @@ package io.bullpen.kafka.batch;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Map;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes each payload as an LZ4 frame, into a reused buffer; the library's streams allocate 128 KB for each frame.

@@ -44,10 +44,9 @@ class BatchEncoderTest {
         assertThat(encodeAndVerify(values, values.size()).getFirst()).isGreaterThan(900 << 10);
     }
 
-    /** With a {@code runLength} of 1, a key repeats only at a distance, where the library alone finds it. */
     @ParameterizedTest
     @CsvSource({"1, 5000", "50, 5000", "50, 150", "50, 3"})
-    void compressesNearlyAsWellAsTheStockClient(int runLength, int recordsPerChunk) {
+    void compressesAsWellAsTheStockClient(int runLength, int recordsPerChunk) {
         Random random = new Random(1);
         List<ByteBuffer> values = createValues(20_000, index -> {
             long key = Hashing.mixWord(1 + index / runLength % 20);
@@ -66,7 +65,7 @@ class BatchEncoderTest {
         List<Integer> batchSizes = encodeAndVerify(values, recordsPerChunk);
 
         assertThat(batchSizes).hasSize(1);
-        assertThat(batchSizes.getFirst()).isLessThan(stockBytes + stockBytes / 7);
+        assertThat(batchSizes.getFirst()).isLessThan(stockBytes + stockBytes / 50);
     }
 
     @Test
