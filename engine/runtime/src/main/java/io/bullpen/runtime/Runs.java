@@ -60,13 +60,6 @@ public final class Runs {
         return starts;
     }
 
-    /** Replaces an element per run, at the start of {@code values}, by an element per row. */
-    public void expandToRows(int[] values) {
-        for (int run = count - 1; run >= 0; run--) {
-            Arrays.fill(values, starts[run], starts[run + 1], values[run]);
-        }
-    }
-
     private static int findKeyChange(Vector[] keys, int start, int rowCount) {
         int end = rowCount;
         for (Vector key : keys) {

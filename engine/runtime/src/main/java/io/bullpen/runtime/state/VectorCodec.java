@@ -20,7 +20,7 @@ import io.bullpen.data.Vector;
 public final class VectorCodec {
     private static final int MARKED = 1;
     private static final int WIDE = 2;
-private static final int SHORT_STRING_BYTES = 3 * Long.BYTES;
+    private static final int SHORT_STRING_BYTES = 3 * Long.BYTES;
 
     private VectorCodec() {}
 
@@ -119,25 +119,35 @@ private static final int SHORT_STRING_BYTES = 3 * Long.BYTES;
         }
     }
 
-/** Loads all offsets before it copies a string, so that neither loop has a cache miss that waits for another. */
-private static void writeStrings(ByteWriter target, StringDictionary dictionary, long[] codes, int rowCount) {
-int[] offsets = new int[rowCount];
-int[] lengths = new int[rowCount];
-for (int i = 0; i < rowCount; i++) { offsets[i] = dictionary.getOffset((int) codes[i]); lengths[i] = dictionary.getLength((int) codes[i]); }
-byte[] source = dictionary.getBytes();
-for (int i = 0; i < rowCount; i++) {
-if (lengths[i] <= SHORT_STRING_BYTES && offsets[i] <= source.length - SHORT_STRING_BYTES) { writeShortString(target, source, offsets[i], lengths[i]); }
-else { target.writeVarint(lengths[i]); target.writeBytes(source, offsets[i], lengths[i]); }
-}}
+    /** Loads all offsets before it copies a string, so that neither loop has a cache miss that waits for another. */
+    private static void writeStrings(ByteWriter target, StringDictionary dictionary, long[] codes, int rowCount) {
+        int[] offsets = new int[rowCount];
+        int[] lengths = new int[rowCount];
+        for (int i = 0; i < rowCount; i++) {
+            offsets[i] = dictionary.getOffset((int) codes[i]);
+            lengths[i] = dictionary.getLength((int) codes[i]);
+        }
+        byte[] source = dictionary.getBytes();
+        for (int i = 0; i < rowCount; i++) {
+            if (lengths[i] <= SHORT_STRING_BYTES && offsets[i] <= source.length - SHORT_STRING_BYTES) {
+                writeShortString(target, source, offsets[i], lengths[i]);
+            } else {
+                target.writeVarint(lengths[i]);
+                target.writeBytes(source, offsets[i], lengths[i]);
+            }
+        }
+    }
 
-/** Copies a fixed number of words, so that no branch depends on {@code length}, whose varint is one byte. */
-private static void writeShortString(ByteWriter target, byte[] source, int offset, int length) {
-byte[] bytes = target.reserve(1 + SHORT_STRING_BYTES);
-int start = target.getLength() + 1;
-bytes[start - 1] = (byte) ByteWriter.encodeZigzag(length);
-for (int index = 0; index < SHORT_STRING_BYTES; index += Long.BYTES) { ByteWriter.putLong(bytes, start + index, ByteReader.getLong(source, offset + index)); }
-target.setLength(start + length);
-}
+    /** Copies a fixed number of words, so that no branch depends on {@code length}, whose varint is one byte. */
+    private static void writeShortString(ByteWriter target, byte[] source, int offset, int length) {
+        byte[] bytes = target.reserve(1 + SHORT_STRING_BYTES);
+        int start = target.getLength() + 1;
+        bytes[start - 1] = (byte) ByteWriter.encodeZigzag(length);
+        for (int index = 0; index < SHORT_STRING_BYTES; index += Long.BYTES) {
+            ByteWriter.putLong(bytes, start + index, ByteReader.getLong(source, offset + index));
+        }
+        target.setLength(start + length);
+    }
 
     private static void writeWords(ByteWriter target, long[] words, int rowCount) {
         for (int i = 0; i < rowCount; i++) {

@@ -7,17 +7,12 @@ import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
+import java.util.function.Function;
 
-/**
- * Runs {@link PhysicalOperator.PaneAggregate}. The rows of a step may arrive in any order. It reads them in the batch of
- * their {@link Origin}, where the panes of all filters share the key IDs and the arguments, unless they are so few that
- * a copy is cheaper.
- */
+/** Runs {@link PhysicalOperator.PaneAggregate}. The rows of a step may arrive in any order. */
 public final class PaneAggregateOperator extends PaneOperator {
 
-    private final Origin origin;
-    private final BatchKeys originKeys;
-    private final RowGrouper originRows;
+    private final SelectionGrouper selectedRows;
     private final RowGrouper copiedRows;
 
     public PaneAggregateOperator(
@@ -25,20 +20,19 @@ public final class PaneAggregateOperator extends PaneOperator {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
         PaneGrid grid = new PaneGrid(plan.paneNanos(), 0);
         super(new PaneTable(grid, keys, aggregates), plan.keys(), downstream);
-        origin = binder.getOrigin();
-        originKeys = BatchKeys.shareIn(origin.getScope(), listExpressions(plan.keys()));
-        originRows = bindRows(plan, origin.getScope());
-        copiedRows = bindRows(plan, binder);
+        Function<InputBinder, AggregateTable.Input> inputs =
+                plan.combining() ? aggregates::bindPartials : aggregates::bindValues;
+        Origin origin = binder.getOrigin();
+        selectedRows =
+                new SelectionGrouper(table, listExpressions(plan.keys()), origin, inputs.apply(origin.getScope()));
+        copiedRows = new RowGrouper(table, listExpressions(plan.keys()), binder, inputs.apply(binder));
 
         aggregates.getPartialVectors().forEach(output::exposeVector);
     }
 
     @Override
     public void acceptBatch(int rowCount) {
-        if (originKeys.requestRows(rowCount)) {
-            int[] keyIds = originKeys.readKeyIds(table.getKeys());
-            originRows.addSelection(keyIds, originKeys.readRuns(), origin);
-        } else {
+        if (!selectedRows.tryAddBatch(rowCount)) {
             copiedRows.addBatch(rowCount);
         }
     }
@@ -55,15 +49,6 @@ public final class PaneAggregateOperator extends PaneOperator {
             emitOldestPane(step.end().equals(Position.atTime(endNanos)) ? endNanos - 1 : endNanos);
         }
         table.compactKeys();
-    }
-
-    private RowGrouper bindRows(PhysicalOperator.PaneAggregate plan, InputBinder binder) {
-        AggregateTable aggregates = table.getAggregates();
-        return new RowGrouper(
-                table,
-                listExpressions(plan.keys()),
-                binder,
-                plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder));
     }
 
     private void emitOldestPane(long timeNanos) {

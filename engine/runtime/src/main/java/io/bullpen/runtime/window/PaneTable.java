@@ -1,5 +1,6 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
@@ -8,9 +9,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The panes of an operator that have a row, with the keys and the aggregates to which they refer. */
 final class PaneTable {
+
+    private static final int CACHED_PANE_COUNT = 8;
 
     private final PaneGrid grid;
     private final SharedKeyTable sharedKeys;
@@ -73,6 +77,30 @@ final class PaneTable {
     void assignGroups(Pane pane, int[] keyIds, GroupedRows batch) {
         pane.reserveKeys(keys.size(), batch.size());
         pane.assignGroups(keyIds, batch);
+    }
+
+    /** Is {@link #assignGroups} for rows of any panes. Partial aggregates usually have one time for a whole batch. */
+    void assignGroupsByTime(long[] times, int[] keyIds, GroupedRows batch) {
+        int firstRow = batch.rows()[0];
+        int endRow = batch.rows()[batch.size() - 1] + 1;
+        if (Runs.findRunEnd(times, firstRow, endRow) == endRow) {
+            assignGroups(getOrCreatePane(grid.getPaneIndex(times[firstRow])), keyIds, batch);
+            return;
+        }
+        @Nullable Pane[] cachedPanes = new Pane[CACHED_PANE_COUNT];
+        for (int i = 0; i < batch.size(); i++) {
+            int row = batch.rows()[i];
+            long paneIndex = grid.getPaneIndex(times[row]);
+            int slot = (int) paneIndex & (CACHED_PANE_COUNT - 1);
+            Pane pane = cachedPanes[slot];
+            if (pane == null || pane.getIndex() != paneIndex) {
+                int expectedRowCount = pane == null ? batch.size() : 1;
+                pane = getOrCreatePane(paneIndex);
+                pane.reserveKeys(keys.size(), expectedRowCount);
+                cachedPanes[slot] = pane;
+            }
+            batch.groups()[i] = pane.getOrCreateGroup(keyIds[row]);
+        }
     }
 
     /** Adds each of {@code sources} to the group of its key in {@code target}, and returns those groups. */

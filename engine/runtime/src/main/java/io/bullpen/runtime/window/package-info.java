@@ -9,6 +9,8 @@
  *                                  joins and exchanges     WindowSnapshots
  * </pre>
  *
- * Both operators keep their groups in a {@link io.bullpen.runtime.window.PaneTable}.
+ * Both operators keep their groups in a {@link io.bullpen.runtime.window.PaneTable}. A {@code RowGrouper} finds the
+ * group of each input row. Behind a filter, a {@code SelectionGrouper} does so in the unfiltered batch instead, where
+ * it shares most of that work with the panes of other filters.
  */
 package io.bullpen.runtime.window;
