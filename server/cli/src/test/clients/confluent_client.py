@@ -23,11 +23,13 @@ START_TIME = datetime.datetime(2025, 2, 19, tzinfo=datetime.timezone.utc)
 TOPICS = ["avro", "protobuf", "plain", "nested"]
 
 kafka, registry_url, directory, command, *arguments = sys.argv[1:]
-registry = SchemaRegistryClient({
-    "url": registry_url,
-    "basic.auth.user.info": "feed:secret",
-    "ssl.ca.location": f"{directory}/tls/ca.crt",
-})
+registry = SchemaRegistryClient(
+    {
+        "url": registry_url,
+        "basic.auth.user.info": "feed:secret",
+        "ssl.ca.location": f"{directory}/tls/ca.crt",
+    }
+)
 
 
 def compile_proto(name, text):
@@ -50,12 +52,16 @@ def produce_trades(first_id, end_id, *added_fields):
         {"name": "ts", "type": {"type": "long", "logicalType": "timestamp-millis"}},
     ]
     serialize_avro = AvroSerializer(registry, json.dumps({"type": "record", "name": "Trade", "fields": avro_fields}))
-    trade_type = compile_proto("feed", """
+    trade_type = compile_proto(
+        "feed",
+        """
         syntax = "proto3";
         import "google/protobuf/timestamp.proto";
         message Unused {}
         message Trade { int64 id = 1; double price = 2; google.protobuf.Timestamp ts = 3; %s }
-        """ % "".join(f"optional string {name} = 4;" for name in added_fields)).Trade
+        """
+        % "".join(f"optional string {name} = 4;" for name in added_fields),
+    ).Trade
     serialize_protobuf = ProtobufSerializer(trade_type, registry)
 
     producer = Producer({"bootstrap.servers": kafka, "enable.idempotence": True})

@@ -105,7 +105,7 @@ class ConfluentClientTest {
 
     private String runClient(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(
-                System.getenv().getOrDefault("CONFLUENT_PYTHON", "python3"),
+                System.getenv().getOrDefault("PYTHON", "python3"),
                 "-B",
                 "src/test/clients/confluent_client.py",
                 cluster.readStatus().kafka(),
