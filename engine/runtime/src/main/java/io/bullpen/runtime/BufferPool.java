@@ -22,6 +22,12 @@ public final class BufferPool {
         return new Borrower();
     }
 
+    /** Discards the buffers that are not on loan, and with them whatever they refer to. */
+    public void discardFreeBuffers() {
+        freeVectorsByType.values().forEach(Deque::clear);
+        freeBuffersByClass.values().forEach(Deque::clear);
+    }
+
     /** Its suppliers take a buffer with unspecified contents on their first call, and keep it until all are returned. */
     public final class Borrower {
         private @Nullable Loan<?> latestLoan;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.RowChannel;
@@ -82,7 +83,10 @@ final class GraphBuilder {
         this.taskCount = taskCount;
         this.previous = previous;
         stages = new StageList(taskCount);
-        scan = new SourceScan(((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table());
+        // A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
+        BufferPool pool = previous == null ? new BufferPool() : previous.scan().getOutput().getScope().getPool();
+        pool.discardFreeBuffers();
+        scan = new SourceScan(((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table(), pool);
     }
 
     GraphParts buildGraph() {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -29,12 +30,12 @@ final class NodeOutput {
         scope = scopeFactory.apply(this::bindSource);
     }
 
-    static NodeOutput ofScan(StreamTable table) {
+    static NodeOutput ofScan(StreamTable table, BufferPool pool) {
         SourcePartitioning partitioning = table.partitioning();
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
         ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
-        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), ExpressionScope::new);
+        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), source -> new ExpressionScope(source, pool));
     }
 
     /** Returns the output of an {@code operator} that consumes these rows. */

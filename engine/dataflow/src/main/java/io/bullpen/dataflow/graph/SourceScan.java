@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;
@@ -13,9 +14,9 @@ final class SourceScan {
     private final NodeOutput output;
     private TaskGraph.@Nullable SourceRows currentRows;
 
-    SourceScan(StreamTable table) {
+    SourceScan(StreamTable table, BufferPool pool) {
         this.table = table;
-        output = NodeOutput.ofScan(table);
+        output = NodeOutput.ofScan(table, pool);
         output.setSource(column -> {
             int columnIndex = findColumnIndex((ColumnReference) column);
             return () -> Objects.requireNonNull(currentRows).getColumn(columnIndex);

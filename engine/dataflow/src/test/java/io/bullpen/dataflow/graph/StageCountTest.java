@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Position;
+import io.bullpen.runtime.Step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.plan.logical.LogicalPlan;
@@ -47,6 +50,30 @@ class StageCountTest {
 
         assertThat(weakRows.get()).isNull();
         assertThat(graph.getStageCount()).isEqualTo(4);
+    }
+
+    @Test
+    void releasesAGraphThatHasRunAndWhoseOperatorsContinue() throws IOException {
+        Random random = new Random(0);
+        Workload workload = new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 500);
+        BoxedSource source = new BoxedSource(workload.stream(), random);
+        Scenario scenario = new Scenario(workload, random);
+        scenario.getRows().forEach(source::addRow);
+        ReferenceRows rows = new ReferenceRows(Map.of(List.of("A"), List.of("A", "sector", "industry")));
+        WeakReference<ReferenceRows> weakRows = new WeakReference<>(rows);
+        TaskGraph graph = OperatorGraph.create(buildPlan("SELECT", false), Map.of("symbols", rows), 0, 1);
+        Step step = new Step(Position.BEGINNING, Position.atTime(scenario.getEndNanos()), /* cut= */ true);
+        List<ByteSlice> messages = graph.runSourceStage(step, source).messages();
+        for (int stage = 1; stage < graph.getStageCount(); stage++) {
+            messages = graph.runStage(stage, step, messages).messages();
+        }
+
+        rows = new ReferenceRows(Map.of());
+        graph = graph.switchPlan(buildPlan("TUMBLE", false), Map.of("symbols", rows));
+        System.gc();
+
+        assertThat(weakRows.get()).isNull();
+        assertThat(graph.getStageCount()).isEqualTo(3);
     }
 
     private static Map<String, ReferenceRows> createReferenceRows() {

@@ -49,7 +49,11 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
 
     /** Creates a scope in which {@code source} resolves the columns. */
     public ExpressionScope(InputBinder source) {
-        this(source, EnumSet.allOf(Shortcut.class), new BufferPool());
+        this(source, new BufferPool());
+    }
+
+    public ExpressionScope(InputBinder source, BufferPool pool) {
+        this(source, EnumSet.allOf(Shortcut.class), pool);
     }
 
     ExpressionScope(InputBinder source, Set<Shortcut> shortcuts, BufferPool pool) {
