@@ -123,7 +123,8 @@ final class RoutingLoad implements SplittableLoad {
             splitValues.add(key.text());
             evenShare -= observeShare(key);
         }
-        double unsplitNanos = costs.unsplitNanos() * (split.isEmpty() ? 1 : SPLIT_COST_FACTOR);
+        double unsplitNanos =
+                split.isEmpty() ? costs.unsplitNanos() : costs.slicedNanos() * SPLIT_COST_FACTOR + costs.ownerNanos();
         for (OwnedKey key : frequentKeys) {
             if (splitValues.contains(key.splitValue())) {
                 loads[key.ownerTask()] += key.share() * costs.ownerNanos();

@@ -9,6 +9,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.planner.cost.CostModel;
+import io.bullpen.planner.cost.KeyDistribution;
 import io.bullpen.planner.cost.StreamStatistics;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -86,14 +87,13 @@ final class StrategyChooser {
         PlanningContext reduced = reduceContext();
         Map<Partitioning, Double> totals =
                 estimateTotals(reduced, forced == null ? List.of(Strategy.values()) : List.of(forced));
-        List<Routing> rowRoutings = RepresentativeQueries.listRowRoutings(reduced.running());
+        Optional<Routing> reused = chooseRunningRouting(totals.keySet());
         Predicate<Partitioning> reusesRouting =
-                partitioning -> partitioning.routesByKey() && rowRoutings.contains(deriveRouting(partitioning));
+                partitioning -> partitioning.routesByKey() && reused.equals(Optional.of(deriveRouting(partitioning)));
         // The filter of this query would keep a new exchange small, but later queries join it until it carries all
         // rows.
-        double newRoutingNanos = totals.keySet().stream().anyMatch(reusesRouting)
-                ? CostModel.EXCHANGE_NANOS / getStatistics().taskCount()
-                : 0;
+        double newRoutingNanos =
+                reused.isPresent() ? CostModel.EXCHANGE_NANOS / getStatistics().taskCount() : 0;
         totals.replaceAll((partitioning, nanos) -> reusesRouting.test(partitioning)
                 ? nanos
                 : nanos * getPenalty(partitioning) + (partitioning.strategy() == Strategy.KEY ? newRoutingNanos : 0));
@@ -108,6 +108,21 @@ final class StrategyChooser {
         addEstimate(costs, reduced, chosen);
         costs.replaceAll((_, totalNanos) -> totalNanos - baseNanos);
         return costs;
+    }
+
+    /** Returns the least skewed routing of {@code candidates} that running queries have, so that queries with equal keys agree on one. */
+    private Optional<Routing> chooseRunningRouting(Set<Partitioning> candidates) {
+        List<Routing> applicable = candidates.stream()
+                .filter(Partitioning::routesByKey)
+                .map(this::deriveRouting)
+                .toList();
+        return RepresentativeQueries.listRowRoutings(context.running()).stream()
+                .filter(applicable::contains)
+                .min(Comparator.comparingDouble(routing -> getStatistics()
+                        .sample()
+                        .describeKeys(routing.keys())
+                        .map(KeyDistribution::busiestOwnerShare)
+                        .orElse(1.0)));
     }
 
     private PlanningContext reduceContext() {
@@ -180,7 +195,7 @@ final class StrategyChooser {
         return createCandidate(plan, partitioning.strategy()).withPlacement(partitioning.placement());
     }
 
-    /** Returns the factor for a {@code partitioning} whose routing no running query has. */
+    /** Returns the factor for a {@code partitioning} that reuses no routing. */
     private double getPenalty(Partitioning partitioning) {
         if (partitioning.routesByKey() && partitioning.placement().equals(Placement.DEFAULT)) {
             return 1;

@@ -1,6 +1,7 @@
 package io.bullpen.planner.cost;
 
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -22,7 +23,10 @@ import java.util.function.ToDoubleFunction;
 public final class CostModel {
     private static final double DECODE_NANOS = 70;
     private static final double FILTER_NANOS = 3;
-    private static final double JOIN_NANOS = 7;
+    private static final double JOIN_NANOS = 15;
+    /** Decoding and gathering a column after an exchange, and testing it once for all filters. */
+    private static final double FILTERED_COLUMN_NANOS = 12;
+
     private static final double ENCODE_NANOS = 40;
 
     private static final double SEND_NANOS = 20;
@@ -40,7 +44,7 @@ public final class CostModel {
     /** Updating a group or a frame that is in the cache. */
     private static final double UPDATE_NANOS = 6;
 
-    private static final double FRAME_RESULT_NANOS = 12;
+    private static final double FRAME_RESULT_NANOS = 6;
 
     /** The cache misses of the first update of a group in a step. */
     private static final double GROUP_LOAD_NANOS = 130;
@@ -67,12 +71,14 @@ public final class CostModel {
 
     /** The joins and exchanges that reuse the lookups or the channel of an earlier node. */
     private final Set<String> reusingNodeIds = new HashSet<>();
+    /** For a filter after an exchange, the columns that no earlier filter of that exchange reads. */
+    private final Map<String, Long> newColumnCountsByNodeId = new HashMap<>();
 
     public CostModel(PhysicalPlan plan, StreamStatistics statistics) {
         estimator = new RowEstimator(plan, statistics);
         taskCount = statistics.taskCount();
         plan.nodes().forEach(this::collectSlicedNode);
-        collectReusingNodes(plan);
+        collectSharedWork(plan);
     }
 
     public static double estimateNanosPerEvent(PhysicalPlan plan, StreamStatistics statistics) {
@@ -109,20 +115,30 @@ public final class CostModel {
                 / estimator.countEvents(STEP_NANOS);
     }
 
-    private void collectReusingNodes(PhysicalPlan plan) {
+    private void collectSharedWork(PhysicalPlan plan) {
         Map<String, String> originIdsByNodeId = new HashMap<>();
+        Set<String> exchangeIds = new HashSet<>();
         Set<Object> sharedWork = new HashSet<>();
         for (PhysicalNode node : plan.nodes()) {
             if (node.operator() instanceof PhysicalOperator.RowWise) {
                 String originId = originIdsByNodeId.getOrDefault(node.getOnlyInputId(), node.getOnlyInputId());
                 originIdsByNodeId.put(node.id(), originId);
+                if (node.operator() instanceof PhysicalOperator.Filter filter && exchangeIds.contains(originId)) {
+                    newColumnCountsByNodeId.put(
+                            node.id(),
+                            Expressions.collectColumns(filter.predicate()).stream()
+                                    .filter(column -> sharedWork.add(List.of(originId, column)))
+                                    .count());
+                }
                 if (node.operator() instanceof PhysicalOperator.LookupJoin join
                         && !sharedWork.add(List.of(originId, join.columnNames()))) {
                     reusingNodeIds.add(node.id());
                 }
-            } else if (node.operator() instanceof PhysicalOperator.Exchange exchange
-                    && !sharedWork.add(exchange.createChannelKey(node.getOnlyInputId()))) {
-                reusingNodeIds.add(node.id());
+            } else if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
+                exchangeIds.add(node.id());
+                if (!sharedWork.add(exchange.createChannelKey(node.getOnlyInputId()))) {
+                    reusingNodeIds.add(node.id());
+                }
             }
         }
     }
@@ -145,7 +161,8 @@ public final class CostModel {
         return switch (node.operator()) {
             case PhysicalOperator.Scan _ -> DECODE_NANOS;
             case PhysicalOperator.LookupJoin _ when !reusing -> JOIN_NANOS;
-            case PhysicalOperator.RowWise _, PhysicalOperator.RowNumber _ -> FILTER_NANOS;
+            case PhysicalOperator.RowWise _, PhysicalOperator.RowNumber _ ->
+                FILTER_NANOS + newColumnCountsByNodeId.getOrDefault(node.id(), 0L) * FILTERED_COLUMN_NANOS;
             case PhysicalOperator.Exchange exchange ->
                 reusing ? REGROUP_NANOS : RECEIVE_NANOS + (exchange.order() == null ? 0 : SORT_NANOS);
             case PhysicalOperator.Over over -> UPDATE_NANOS + over.calls().size() * FRAME_RESULT_NANOS;

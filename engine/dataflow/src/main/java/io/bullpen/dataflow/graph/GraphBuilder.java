@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.BufferPool;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.RowChannel;
@@ -14,6 +13,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowErrorListener;
@@ -84,7 +84,9 @@ final class GraphBuilder {
         this.previous = previous;
         stages = new StageList(taskCount);
         // A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
-        BufferPool pool = previous == null ? new BufferPool() : previous.scan().getOutput().getScope().getPool();
+        BufferPool pool = previous == null
+                ? new BufferPool()
+                : previous.scan().getOutput().getScope().getPool();
         pool.discardFreeBuffers();
         scan = new SourceScan(((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table(), pool);
     }

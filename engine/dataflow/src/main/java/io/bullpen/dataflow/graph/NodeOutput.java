@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.BufferPool;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.ExpressionScope;
@@ -35,7 +35,10 @@ final class NodeOutput {
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
         ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
-        return new NodeOutput(0, new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn), source -> new ExpressionScope(source, pool));
+        return new NodeOutput(
+                0,
+                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn),
+                source -> new ExpressionScope(source, pool));
     }
 
     /** Returns the output of an {@code operator} that consumes these rows. */

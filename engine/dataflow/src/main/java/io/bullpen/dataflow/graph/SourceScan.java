@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.BufferPool;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.BufferPool;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

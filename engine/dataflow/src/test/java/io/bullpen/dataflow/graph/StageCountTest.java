@@ -1,10 +1,9 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.Position;
-import io.bullpen.runtime.Step;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Position;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -14,6 +13,7 @@ import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.planner.Planner;
+import io.bullpen.runtime.Step;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -55,7 +55,8 @@ class StageCountTest {
     @Test
     void releasesAGraphThatHasRunAndWhoseOperatorsContinue() throws IOException {
         Random random = new Random(0);
-        Workload workload = new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 500);
+        Workload workload =
+                new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 500);
         BoxedSource source = new BoxedSource(workload.stream(), random);
         Scenario scenario = new Scenario(workload, random);
         scenario.getRows().forEach(source::addRow);

@@ -263,7 +263,11 @@ final class SimulatedClient {
                 .filter(key -> random.nextInt(key + 2) == 0)
                 .mapToObj(key -> new KeySplit.SplitKey("k" + key, random.nextDouble(0.01, 0.5)))
                 .toList();
-        List<KeySplit> splits = keys.isEmpty() ? List.of() : List.of(new KeySplit("name", keys));
+        List<KeySplit> splits = switch (keys.size()) {
+            case 0 -> List.of();
+            case 2 -> List.of(new KeySplit("name", keys), KeySplit.SOURCE);
+            default -> List.of(new KeySplit("name", keys));
+        };
         cluster.findLeader().ifPresent(leader -> {
             for (int dataflowId : leader.getCatalog().dataflows().keySet()) {
                 SortedMap<Integer, Strategy> strategies =
