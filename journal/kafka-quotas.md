@@ -32,8 +32,10 @@ succeeds, or output does not reach the time of the check, within three minutes. 
 | The response limit restarts at 1 KiB, a reader pauses after a small response, and backoff begins after 20 refusals instead of 2 | fetches, 7,427 bytes/s | Passed, with a stall of 59 s. The three changes were not measured apart |
 | | writes, 11,465 bytes/s, on Kafka 4.0.0 | Output stayed within a few seconds of the feed |
 | | requests, 1%, in the same run | **Failed**: no output, so that run has no audit. Slow calls started broker probes, which added requests |
+| No probes under a request quota | fetches, 7,880 bytes/s; then requests, 1% | The first recovered. **The second had not when the run was stopped** after 4.5 minutes, so it is open |
+| | fetches, 19,269 bytes/s, at 2,000 trades/s on Kafka 3.6.2 | Passed, with a stall of 20 s |
 
-In the run that passed, event time advanced at about 30% of real time, not 80%. Five nodes read the catalog from the same few
+Each fetch quota needed about 160 s to pass. In the first such run, event time advanced at about 30% of real time, not 80%. Five nodes read the catalog from the same few
 kilobytes, a second dataflow read the source from its start, and stalled output makes the leader archive the source.
 Their shares were not measured.
 

@@ -80,3 +80,16 @@ fails its queries, so it gets a notice.
 Compaction that is enabled after `CREATE TABLE` used to change results silently. Offsets are consecutive in any other
 log, so the reader now treats a gap in a compacted topic as lost input. Polling the setting would have missed the records
 that disappear while Bullpen is stopped, and failed queries that had lost nothing.
+
+## Runs on real processes
+
+Each ran once, with `basic.sql` on a loaded machine, so latency was not checked.
+
+| brokers | faults | outcome |
+| --- | --- | --- |
+| 3.9.1 | seven: killed and paused workers, killed and stopped brokers, a paused leader, all nodes killed | 261,772 rows equal the reference |
+| unmodified 4.4.0 | all nodes killed three times | 242,434 rows equal the reference. Neither defect occurred, so only the directed tests exercise the repairs |
+| 3.6.2 | a fetch quota | 779,978 rows equal the reference |
+
+A cluster that 8f81eaf created on three brokers, with one replica and unclean elections, continued on the new code. Its
+topics were corrected within 3 s of the first change, and the 7,897 rows of its one query equalled the reference.
