@@ -6,9 +6,9 @@ import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Origin;
+import java.lang.ref.WeakReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The input of an OVER operator, one block at a time. */
 public interface BlockInput extends InputBinder {
@@ -39,15 +39,18 @@ public interface BlockInput extends InputBinder {
      */
     default <T> Supplier<T> shareInOrigin(Object key, Function<BatchScope, T> factory) {
         return new Supplier<>() {
-            private @Nullable BatchScope boundScope;
-            private @Nullable T shared;
+            // A supplier that is rarely called must not retain the graph of an earlier plan.
+            private WeakReference<BatchScope> boundScope = new WeakReference<>(null);
+            private WeakReference<T> boundObject = new WeakReference<>(null);
 
             @Override
             public T get() {
                 BatchScope scope = getOrigin().getScope();
-                if (shared == null || !scope.equals(boundScope)) {
-                    boundScope = scope;
+                T shared = boundObject.get();
+                if (shared == null || !boundScope.refersTo(scope)) {
                     shared = scope.share(key, () -> factory.apply(scope));
+                    boundScope = new WeakReference<>(scope);
+                    boundObject = new WeakReference<>(shared);
                 }
                 return shared;
             }
