@@ -53,6 +53,7 @@ final class ArgumentSeries {
     private final @Nullable TimeRanges times;
     private final ArgumentValues values;
     private final HistoryCodec codec;
+private final Supplier<Frames> frameBuffer;
     private final int longestFrameRows;
     private final @Nullable TimeRange longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
@@ -78,6 +79,7 @@ final class ArgumentSeries {
         values =
                 new ArgumentValues(argument, input, keys, new RowHistory(keys, longestFrameRows, longestRange != null));
         codec = new HistoryCodec(values);
+frameBuffer = keys.getBorrower().bindBuffer(Frames.class, Frames::new);
         createColumns();
     }
 
@@ -97,6 +99,7 @@ final class ArgumentSeries {
 
     void finishBlock() {
         columns.forEach(FrameColumn::finishBlock);
+frameBuffer.get().releaseHistory();
         values.finishBlock(longestRange != null ? longestRange.getLastSizes() : null);
     }
 
@@ -174,7 +177,7 @@ final class ArgumentSeries {
     }
 
     private void createColumns() {
-        Supplier<Frames> frameBuffer = keys.getBorrower().bindBuffer(Frames.class, Frames::new);
+        
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
             OverCall call = started.call();

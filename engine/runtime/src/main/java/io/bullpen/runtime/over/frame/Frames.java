@@ -163,6 +163,11 @@ public final class Frames {
         return loadedValues;
     }
 
+    /** Precedes the return to a pool, which can outlive the operator whose history these frames refer to. */
+    public void releaseHistory() {
+        argument = null;
+    }
+
     /** Describes the whole block, apart from the previous sizes. */
     void reset(ArgumentValues blockArgument, int frameRowLimit, int @Nullable [] blockRangeSizes) {
         shortened = true;
