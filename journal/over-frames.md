@@ -66,3 +66,4 @@ The main case (`10000 1 AVG DECIMAL`: 201 MB of state, 5.8 MB per delta) costs a
   to primitive arrays.
 
 The layout of rings and accumulators has since changed again: see `frame-and-codec-speed.md`.
+Prefix sums and `OverBenchmark` were later removed: see [frames for any 300 queries](lazy-frames.md).

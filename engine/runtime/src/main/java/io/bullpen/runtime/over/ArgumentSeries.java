@@ -53,7 +53,7 @@ final class ArgumentSeries {
     private final @Nullable TimeRanges times;
     private final ArgumentValues values;
     private final HistoryCodec codec;
-private final Supplier<Frames> frameBuffer;
+    private final Supplier<Frames> frameBuffer;
     private final int longestFrameRows;
     private final @Nullable TimeRange longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
@@ -79,7 +79,7 @@ private final Supplier<Frames> frameBuffer;
         values =
                 new ArgumentValues(argument, input, keys, new RowHistory(keys, longestFrameRows, longestRange != null));
         codec = new HistoryCodec(values);
-frameBuffer = keys.getBorrower().bindBuffer(Frames.class, Frames::new);
+        frameBuffer = keys.getBorrower().bindBuffer(Frames.class, Frames::new);
         createColumns();
     }
 
@@ -99,7 +99,7 @@ frameBuffer = keys.getBorrower().bindBuffer(Frames.class, Frames::new);
 
     void finishBlock() {
         columns.forEach(FrameColumn::finishBlock);
-frameBuffer.get().releaseHistory();
+        frameBuffer.get().releaseHistory();
         values.finishBlock(longestRange != null ? longestRange.getLastSizes() : null);
     }
 
@@ -177,7 +177,7 @@ frameBuffer.get().releaseHistory();
     }
 
     private void createColumns() {
-        
+
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
             OverCall call = started.call();
