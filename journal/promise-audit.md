@@ -279,3 +279,38 @@ The test declared the start complete 0.7 s before that row, and at the same mome
 up to 4.3 s, but they overlap the first fault and do not count. A plan change on JVMs that are still compiling is a guess; nothing was profiled, and it is not fixed.
 
 A worker kill followed by a broker kill stalled output for 11.8 and 15.1 s, against at most 8.4 s at da48c21. That difference was not investigated.
+
+## Summary of the runs before release 0.1.0
+
+The command above ran once for each of the seeds 120, 121, 4417 and 9203, at commit `da48c21`. All five guarantees held in each run.
+
+The **128 faults** left no missing, repeated, misordered or differing record among 54,618,359 acknowledged
+inputs, 265,560,321 results, 184,481 late, 54,722 rejected and 302,079 error records. They lost none of 7,700
+acknowledged statements, and had 271 plan versions with split keys.
+
+At `4f2ae4d`, seeds 120 and 12234 ran once each on another 8-core machine. Guarantees 1 to 4 held through 64 faults, for 32,006,504
+acknowledged inputs and 155,492,313 results, and no statement was lost. Latency between faults reached 1,606 ms in seed 120.
+**Seed 12234 missed the 2 s target with 2,099 ms**, 6.5 s after a broker was reconnected; the cause is unknown. Many stalls exceeded
+the table's, by up to 3.4 s. A restart of all nodes stalled output for 68.6 s while a build shared the machine.
+
+At `f0c6555`, seeds 31929 and 31930 ran once each on 8-core machines. Guarantees 1 to 4 held through 64 faults, for 31,050,034
+acknowledged inputs and 147,157,655 results, and no statement was lost. Latency between faults reached 1,399 ms in seed 31930.
+**Seed 31929 missed the 2 s target with 2,191 ms**, just after a plan change in its first minute of load. Several stalls exceeded the
+table's: most of all a worker kill followed by a broker kill, with 11.8 and 15.1 s, and one restart of all nodes, with 55.0 s.
+A broker that was cut off from the others stalled output for 8.2 and 7.7 s.
+
+These runs are too short for a catalog snapshot, and have too few tasks for checkpoint index files. During faults, clients send one statement
+at a time. Only the simulation injects random faults into those two mechanisms and into batches of `CREATE QUERY`.
+
+Two single faults stand out:
+
+- **One of the four leader kills missed its target** of no pause. Five seconds after it, the new leader gave tasks to a worker that
+  had returned from the previous fault. The other three had stalls of at most 0.5 s. A leader that dies during a statement can
+  also stall output, as above.
+- **A broker that was cut off from the others stalled output for 23.0 s**, against at most 7.7 s in the other three runs. Kafka
+  answered one writer with `CONCURRENT_TRANSACTIONS` until its 20 s of retries ended, and a new generation then started.
+  A writer now asks another broker for its transaction coordinator after about 0.6 s of that error. This ends the stall with
+  mock brokers, but its cause on real ones is inferred. Two runs at `4f2ae4d`, with only part of that fix, stalled for 5.4 and 5.3 s.
+
+Between faults, while queries, sectors and the hot symbol changed, the four runs had a median latency of 186 to 355 ms,
+a p99 of 596 to 936 ms, and a maximum of 878 to 1,311 ms. The test checks latency for about 3 s after each recovery.

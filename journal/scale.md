@@ -248,3 +248,22 @@ commits were slower. But **the worst query's p99 was 2,445 ms**. Steps were as f
 plausible cause and not a proven one. I did not repeat the run. The two runs cost about 230 core-hours.
 
 What three runs show is that latency on 200 workers follows the slowest of 26 brokers, since a transaction waits for the replicas of all its partitions.
+
+## All runs with and without checkpoints
+
+The runs turn checkpoints off in every second minute. Times are in milliseconds. The last row is a four-minute version of
+`scripts/measure-targets checkpoints`: four processes of 50 threads and one broker on a 32-vCPU VM, at 100,000 events/s.
+
+| 200 x 200 exchange | p99 of each minute with checkpoints | without | p99 of all those minutes: with, without | longest checkpoint | worst query's p99 |
+| --- | --- | --- | --- | --- | --- |
+| 200 machines, f0c6555 | 1,366, 1,545, 1,809 | 1,799, 1,458, 2,081 | 1,619, 1,823 | 1,913 | **2,445** |
+| 200 machines, 4f2ae4d | 1,444, 1,380, 1,298, 1,150, 1,819 | 1,314, 1,522, 1,215, 1,615, 1,522 | 1,527, 1,471 | **2,270** | 1,859 |
+| 200 machines, 8802c1f | 1,200, 2,061, 1,307 | 1,456, 1,276, 1,269 | not recorded | 1,231 | 1,493 |
+| one machine, fbfb49d | 768, 704 | 753, 666 | not recorded | 337 | |
+
+Minutes differ by more than the 10% that the target allows, so these runs show no effect of checkpoints, but cannot exclude a small one.
+The 2 s for a checkpoint has no margin either. A checkpoint waits for its output, and so for the slowest broker; during the 2,270 ms, one broker
+was losing half of its CPU time to other guests. A step starts when the sequencer sees the watermark. Counted from the scheduled send time instead,
+the longest checkpoint at f0c6555 took 2,096 ms, and the second longest 1,767.
+
+On one machine, 583,675 sampled rows equaled the reference. At that low rate, the busiest task computed 2.25 times the mean.
