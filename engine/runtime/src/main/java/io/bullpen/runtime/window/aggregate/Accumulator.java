@@ -22,7 +22,7 @@ interface Accumulator {
     /** Chooses a representation that can hold a batch of values or partials, whose first column is {@code values}. */
     default void prepareBatch(Vector values) {}
 
-    /** Returns the method that a generated loop calls for each row in the current representation, if there is one. */
+    /** Returns what a generated loop applies to each row in the current representation, if there is one. */
     default @Nullable WordUpdate findWordUpdate(InputKind kind) {
         return null;
     }

@@ -5,6 +5,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
+import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,9 @@ final class CountAccumulator implements Accumulator {
         this.argument = argument;
         this.store = store;
         offset = store.reserveWords(0);
-        rowUpdate = new WordUpdate(getClass(), "addRow", offset, null);
-        countUpdate = new WordUpdate(getClass(), "addCount", offset, null, Operand.FIRST_WORD);
+        rowUpdate = new WordUpdate(offset, null, WordFunction.of(getClass(), "addRow", Operand.STATE_0));
+        countUpdate =
+                new WordUpdate(offset, null, WordFunction.of(getClass(), "addCount", Operand.STATE_0, Operand.INPUT_0));
     }
 
     @Override
@@ -39,12 +41,12 @@ final class CountAccumulator implements Accumulator {
         return kind == InputKind.VALUES ? rowUpdate : countUpdate;
     }
 
-    void addRow(long[] state, int index) {
-        state[index]++;
+    long addRow(long count) {
+        return count + 1;
     }
 
-    void addCount(long[] state, int index, long count) {
-        state[index] += count;
+    long addCount(long count, long addend) {
+        return count + addend;
     }
 
     @Override

@@ -9,15 +9,19 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.state.AggregateResults;
 import io.bullpen.runtime.state.ExactSum;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
+import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
  * The exact sum of a DOUBLE argument, as {@code high + low + residue}. The first two are doubles in the group's words:
  * the rounded sum, and the sum of its rounding errors. They hold about 106 bits, so few groups ever need the residue,
- * which collects the rounding errors of {@code low} and the values that would make either word overflow.
+ * which collects the rounding errors of {@code low} and the values that could make either word overflow.
  */
 final class DoubleSumAccumulator implements Accumulator {
+    /** No possible number of smaller values makes a word overflow. */
+    private static final double MIN_RESIDUE_MAGNITUDE = 0x1p900;
+
     private final GroupStore store;
     private final PresenceBit presence;
     private final int offset;
@@ -30,9 +34,24 @@ final class DoubleSumAccumulator implements Accumulator {
         presence = store.reservePresenceBit();
         offset = store.reserveWords(0, 0);
         residues = new Residues(argument);
-        valueUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
+        valueUpdate = new WordUpdate(
+                offset,
+                presence,
+                WordFunction.of(getClass(), "addToHigh", Operand.STATE_0, Operand.INPUT_0),
+                WordFunction.of(
+                        getClass(), "addToLow", Operand.STATE_0, Operand.STATE_1, Operand.INPUT_0, Operand.GROUP));
         sumUpdate = new WordUpdate(
-                getClass(), "addWords", offset, presence, Operand.FIRST_WORD, Operand.SECOND_WORD, Operand.GROUP);
+                offset,
+                presence,
+                WordFunction.of(getClass(), "addSumToHigh", Operand.STATE_0, Operand.INPUT_0, Operand.INPUT_1),
+                WordFunction.of(
+                        getClass(),
+                        "addSumToLow",
+                        Operand.STATE_0,
+                        Operand.STATE_1,
+                        Operand.INPUT_0,
+                        Operand.INPUT_1,
+                        Operand.GROUP));
     }
 
     @Override
@@ -53,26 +72,29 @@ final class DoubleSumAccumulator implements Accumulator {
         return kind == InputKind.VALUES ? valueUpdate : sumUpdate;
     }
 
-    void addWords(long[] state, int index, long highWord, long lowWord, int group) {
-        addWord(state, index, highWord, group);
-        addWord(state, index, lowWord, group);
+    double addToHigh(double high, double value) {
+        return Math.abs(value) < MIN_RESIDUE_MAGNITUDE ? high + value : high;
     }
 
-    void addWord(long[] state, int index, long word, int group) {
-        double value = Double.longBitsToDouble(word);
-        double high = Double.longBitsToDouble(state[index]);
-        double low = Double.longBitsToDouble(state[index + 1]);
-        double highError = ExactSum.computeRoundingError(high, value);
-        double lowError = ExactSum.computeRoundingError(low, highError);
-        if (lowError != 0) {
-            boolean overflow = !Double.isFinite(lowError);
-            residues.objects.getOrCreateObject(group).add(overflow ? value : lowError);
-            if (overflow) {
-                return;
+    double addToLow(double high, double low, double value, int group) {
+        if (Math.abs(value) < MIN_RESIDUE_MAGNITUDE) {
+            double highError = ExactSum.computeRoundingError(high, value);
+            double lowError = ExactSum.computeRoundingError(low, highError);
+            if (lowError != 0) {
+                residues.objects.getOrCreateObject(group).add(lowError);
             }
+            return low + highError;
         }
-        state[index] = Double.doubleToRawLongBits(high + value);
-        state[index + 1] = Double.doubleToRawLongBits(low + highError);
+        residues.objects.getOrCreateObject(group).add(value);
+        return low;
+    }
+
+    double addSumToHigh(double high, double otherHigh, double otherLow) {
+        return addToHigh(addToHigh(high, otherHigh), otherLow);
+    }
+
+    double addSumToLow(double high, double low, double otherHigh, double otherLow, int group) {
+        return addToLow(addToHigh(high, otherHigh), addToLow(high, low, otherHigh, group), otherLow, group);
     }
 
     @Override

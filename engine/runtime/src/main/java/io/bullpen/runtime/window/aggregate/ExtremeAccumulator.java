@@ -6,6 +6,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
+import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 
 /** MIN or MAX. A value of a single word starts as the identity, so its update has no branch. */
 final class ExtremeAccumulator extends SelectingAccumulator {
@@ -17,28 +18,29 @@ final class ExtremeAccumulator extends SelectingAccumulator {
     }
 
     @Override
-    WordUpdate createWordUpdate(InputKind kind) {
+    WordUpdate createWordUpdate() {
         String methodName =
                 (minimum ? "keepMinimum" : "keepMaximum") + (argument.type().kind() == TypeKind.DOUBLE ? "Double" : "");
-        return new WordUpdate(getClass(), methodName, value.getOffset(), presence, Operand.FIRST_WORD);
+        return new WordUpdate(
+                value.getOffset(), presence, WordFunction.of(getClass(), methodName, Operand.STATE_0, Operand.INPUT_0));
     }
 
-    void keepMinimum(long[] state, int index, long word) {
-        state[index] = Math.min(state[index], word);
+    long keepMinimum(long extreme, long word) {
+        return Math.min(extreme, word);
     }
 
-    void keepMaximum(long[] state, int index, long word) {
-        state[index] = Math.max(state[index], word);
+    long keepMaximum(long extreme, long word) {
+        return Math.max(extreme, word);
     }
 
-    void keepMinimumDouble(long[] state, int index, long word) {
+    long keepMinimumDouble(long extreme, long word) {
         long mask = getOrderMask(word);
-        state[index] = Math.min(state[index] ^ mask, word ^ mask) ^ mask;
+        return Math.min(extreme ^ mask, word ^ mask) ^ mask;
     }
 
-    void keepMaximumDouble(long[] state, int index, long word) {
+    long keepMaximumDouble(long extreme, long word) {
         long mask = getOrderMask(word);
-        state[index] = Math.max(state[index] ^ mask, word ^ mask) ^ mask;
+        return Math.max(extreme ^ mask, word ^ mask) ^ mask;
     }
 
     @Override

@@ -7,19 +7,20 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
+import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.util.List;
 
-/** FIRST_VALUE or LAST_VALUE of input in any order. The value's time and sequence follow it, XOR {@code orderMask}. */
+/** FIRST_VALUE or LAST_VALUE of input in any order. The value's time and sequence follow it. */
 final class FirstLastAccumulator extends SelectingAccumulator {
     private final int positionOffset;
 
-    /** All ones for FIRST_VALUE, so that after an XOR with it the largest position is selected. */
-    private final long orderMask;
+    private final boolean first;
 
     FirstLastAccumulator(AggregateFunction function, Expression argument, GroupStore store) {
         super(argument, store, 0);
-        positionOffset = store.reserveWords(Long.MIN_VALUE, Long.MIN_VALUE);
-        orderMask = function == AggregateFunction.FIRST_VALUE ? -1 : 0;
+        first = function == AggregateFunction.FIRST_VALUE;
+        long initialWord = first ? Long.MAX_VALUE : Long.MIN_VALUE;
+        positionOffset = store.reserveWords(initialWord, initialWord);
     }
 
     @Override
@@ -36,45 +37,44 @@ final class FirstLastAccumulator extends SelectingAccumulator {
     }
 
     @Override
-    WordUpdate createWordUpdate(InputKind kind) {
+    WordUpdate createWordUpdate() {
         return new WordUpdate(
-                getClass(),
-                kind == InputKind.GROUPS ? "addStoredWord" : "addWord",
                 value.getOffset(),
                 presence,
-                Operand.FIRST_WORD,
-                Operand.SECOND_WORD,
-                Operand.THIRD_WORD);
+                createSelection(Operand.STATE_0, Operand.INPUT_0),
+                createSelection(Operand.STATE_1, Operand.INPUT_1),
+                createSelection(Operand.STATE_2, Operand.INPUT_2));
     }
 
-    void addWord(long[] state, int index, long word, long time, long sequence) {
-        addStoredWord(state, index, word, time ^ orderMask, sequence ^ orderMask);
+    long keepEarlier(long selected, long word, long selectedTime, long selectedSequence, long time, long sequence) {
+        return isBefore(time, sequence, selectedTime, selectedSequence) ? word : selected;
     }
 
-    void addStoredWord(long[] state, int index, long word, long storedTime, long storedSequence) {
-        if (selectPosition(state, index + 1, storedTime, storedSequence)) {
-            state[index] = word;
-        }
+    long keepLater(long selected, long word, long selectedTime, long selectedSequence, long time, long sequence) {
+        return isBefore(selectedTime, selectedSequence, time, sequence) ? word : selected;
     }
 
     @Override
     boolean selectRow(Vector[] inputs, int row, int group) {
-        return selectPosition(
-                store.getWords(),
-                group * store.getStride() + positionOffset,
-                inputs[1].getWords()[row] ^ orderMask,
-                inputs[2].getWords()[row] ^ orderMask);
+        long time = inputs[1].getWords()[row];
+        long sequence = inputs[2].getWords()[row];
+        long selectedTime = store.getWord(group, positionOffset);
+        long selectedSequence = store.getWord(group, positionOffset + 1);
+        boolean replaces = first
+                ? isBefore(time, sequence, selectedTime, selectedSequence)
+                : isBefore(selectedTime, selectedSequence, time, sequence);
+        if (replaces) {
+            store.setWord(group, positionOffset, time);
+            store.setWord(group, positionOffset + 1, sequence);
+        }
+        return replaces;
     }
 
     @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
         super.writePartials(groups, rowCount, partials);
-        long[] state = store.getWords();
-        for (int row = 0; row < rowCount; row++) {
-            int index = groups[row] * store.getStride() + positionOffset;
-            partials[1].getWords()[row] = state[index] ^ orderMask;
-            partials[2].getWords()[row] = state[index + 1] ^ orderMask;
-        }
+        store.gatherWords(positionOffset, groups, rowCount, partials[1]);
+        store.gatherWords(positionOffset + 1, groups, rowCount, partials[2]);
     }
 
     /** Replaces the position columns of {@code partials}. */
@@ -83,13 +83,19 @@ final class FirstLastAccumulator extends SelectingAccumulator {
         partials[2].fillRows(rowCount, position.sequence());
     }
 
-    /** Stores the position and returns true if it is above the one at {@code index}. */
-    private static boolean selectPosition(long[] state, int index, long time, long sequence) {
-        if (time < state[index] || (time == state[index] && sequence <= state[index + 1])) {
-            return false;
-        }
-        state[index] = time;
-        state[index + 1] = sequence;
-        return true;
+    private WordFunction createSelection(Operand state, Operand input) {
+        return WordFunction.of(
+                getClass(),
+                first ? "keepEarlier" : "keepLater",
+                state,
+                input,
+                Operand.STATE_1,
+                Operand.STATE_2,
+                Operand.INPUT_1,
+                Operand.INPUT_2);
+    }
+
+    private static boolean isBefore(long leftTime, long leftSequence, long rightTime, long rightSequence) {
+        return leftTime < rightTime || (leftTime == rightTime && leftSequence < rightSequence);
     }
 }

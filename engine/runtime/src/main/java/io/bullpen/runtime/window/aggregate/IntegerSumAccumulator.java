@@ -7,6 +7,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.state.AggregateResults;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
+import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -35,9 +36,15 @@ final class IntegerSumAccumulator implements Accumulator {
         this.store = store;
         presence = store.reservePresenceBit();
         offset = store.reserveWords(0);
-        narrowUpdate = new WordUpdate(getClass(), "addWord", offset, presence, Operand.FIRST_WORD, Operand.GROUP);
+        narrowUpdate = new WordUpdate(
+                offset,
+                presence,
+                WordFunction.of(getClass(), "addWord", Operand.STATE_0, Operand.INPUT_0, Operand.GROUP));
         wideUpdate = new WordUpdate(
-                getClass(), "addWide", offset, presence, Operand.HIGH_WORD, Operand.FIRST_WORD, Operand.GROUP);
+                offset,
+                presence,
+                WordFunction.of(
+                        getClass(), "addWide", Operand.STATE_0, Operand.INPUT_HIGH, Operand.INPUT_0, Operand.GROUP));
     }
 
     @Override
@@ -68,19 +75,18 @@ final class IntegerSumAccumulator implements Accumulator {
         return upperWords.length > 0 && kind != InputKind.GROUPS ? wideUpdate : narrowUpdate;
     }
 
-    void addWord(long[] state, int index, long word, int group) {
-        long previous = state[index];
-        state[index] = previous + word;
+    long addWord(long previous, long word, int group) {
         if (overflowsLong(previous, word)) {
             reserveUpperWords();
             addToMiddle(group, Long.signum(word));
         }
+        return previous + word;
     }
 
-    void addWide(long[] state, int index, long high, long low, int group) {
-        long previous = state[index];
+    long addWide(long previous, long high, long low, int group) {
+
         long sum = previous + low;
-        state[index] = sum;
+
         // The value's low word is unsigned, so this is 1 exactly if sum < previous.
         long carry = ((~previous & low) | ((~previous | low) & sum)) >>> 63;
         long previousMiddle = upperWords[2 * group];
@@ -89,6 +95,7 @@ final class IntegerSumAccumulator implements Accumulator {
         if (((previousMiddle ^ middle) & (high ^ middle)) < 0) {
             upperWords[2 * group + 1] += high < 0 ? -1 : 1;
         }
+        return sum;
     }
 
     @Override

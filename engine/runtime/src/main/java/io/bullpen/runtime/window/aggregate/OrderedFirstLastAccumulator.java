@@ -4,6 +4,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
+import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 
 /** FIRST_VALUE or LAST_VALUE of values or partials that reach each group in event order, so it needs no positions. */
 final class OrderedFirstLastAccumulator extends SelectingAccumulator {
@@ -15,25 +16,23 @@ final class OrderedFirstLastAccumulator extends SelectingAccumulator {
     }
 
     @Override
-    WordUpdate createWordUpdate(InputKind kind) {
-        return first
-                ? new WordUpdate(
-                        getClass(),
-                        "storeFirstWord",
-                        value.getOffset(),
-                        presence,
-                        Operand.FIRST_WORD,
-                        Operand.ABSENCE_MASK)
-                : new WordUpdate(getClass(), "storeWord", value.getOffset(), presence, Operand.FIRST_WORD);
+    WordUpdate createWordUpdate() {
+        return new WordUpdate(
+                value.getOffset(),
+                presence,
+                first
+                        ? WordFunction.of(
+                                getClass(), "keepFirst", Operand.STATE_0, Operand.INPUT_0, Operand.ABSENCE_MASK)
+                        : WordFunction.of(getClass(), "keepLast", Operand.INPUT_0));
     }
 
     /** The word of a group without a value is 0. A branch would be mispredicted at each new group. */
-    void storeFirstWord(long[] state, int index, long word, long absenceMask) {
-        state[index] |= word & absenceMask;
+    long keepFirst(long selected, long word, long absenceMask) {
+        return selected | (word & absenceMask);
     }
 
-    void storeWord(long[] state, int index, long word) {
-        state[index] = word;
+    long keepLast(long word) {
+        return word;
     }
 
     @Override

@@ -3,9 +3,7 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregate whose result is one of its input values. */
@@ -14,7 +12,7 @@ abstract class SelectingAccumulator implements Accumulator {
     final GroupStore store;
     final PresenceBit presence;
     final StoredValue value;
-    private final Map<InputKind, WordUpdate> updates = new EnumMap<>(InputKind.class);
+    private @Nullable WordUpdate update;
 
     SelectingAccumulator(Expression argument, GroupStore store, long initialWord) {
         this.argument = argument;
@@ -27,7 +25,7 @@ abstract class SelectingAccumulator implements Accumulator {
     abstract boolean selectRow(Vector[] inputs, int row, int group);
 
     /** Returns the update for a value of a single word. */
-    abstract WordUpdate createWordUpdate(InputKind kind);
+    abstract WordUpdate createWordUpdate();
 
     @Override
     public List<ColumnReference> getPartialColumns() {
@@ -48,7 +46,10 @@ abstract class SelectingAccumulator implements Accumulator {
 
     @Override
     public final @Nullable WordUpdate findWordUpdate(InputKind kind) {
-        return value.isSingleWord() ? updates.computeIfAbsent(kind, this::createWordUpdate) : null;
+        if (update == null) {
+            update = createWordUpdate();
+        }
+        return value.isSingleWord() ? update : null;
     }
 
     @Override

@@ -1,20 +1,24 @@
 package io.bullpen.runtime.window.aggregate;
 
+import static java.lang.constant.ConstantDescs.CD_Double;
 import static java.lang.constant.ConstantDescs.CD_byte;
-import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_long;
-import static java.lang.constant.ConstantDescs.CD_void;
 
 import io.bullpen.runtime.GeneratedClasses;
 import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
+import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,19 +35,18 @@ import java.util.stream.IntStream;
  *     int group = groups[i];
  *     int start = group * 4;
  *     long presence = state[start];
- *     sum.addWord(state, start + 1, quantities[row], group);
+ *     state[start + 1] = sum.addWord(state[start + 1], quantities[row], group);
  *     presence |= 0b01;
  *     if (priceMarks[row] == 0) {
- *         maximum.keepMaximum(state, start + 2, prices[row]);
+ *         state[start + 2] = maximum.keepMaximum(state[start + 2], prices[row]);
  *         presence |= 0b10;
  *     }
- *     count.addRow(state, start + 3);
+ *     state[start + 3] = count.addRow(state[start + 3]);
  *     state[start] = presence;
  * }
  * }
  *
- * The loop over runs copies a group to a new array, adds the rows of the run to that, and copies it back. All indexes
- * into that array are constants, so the JIT compiler replaces it by registers.
+ * The loop over runs loads a group's words into local variables before a run, and stores them after it.
  */
 final class UpdateLoopGenerator {
     private static final GeneratedClasses<UpdateLoop.Shape, UpdateLoop> LOOPS = new GeneratedClasses<>(
@@ -60,7 +63,8 @@ final class UpdateLoopGenerator {
     private final CodeBuilder code;
     private final UpdateLoop.Shape shape;
     private final Map<Integer, ColumnSlots> slotsByColumn = new TreeMap<>();
-    private final Map<Integer, Integer> presenceSlotsByOffset = new TreeMap<>();
+    private final Map<Integer, StateWord> presenceWordsByOffset = new TreeMap<>();
+    private final Map<UpdateCall, List<StateWord>> wordsByCall = new LinkedHashMap<>();
     private final int indexSlot;
 
     /** Holds the row, or the start of the source group. */
@@ -69,11 +73,11 @@ final class UpdateLoopGenerator {
     private final int groupSlot;
     private final int startSlot;
 
-    /** Holds the copy of the group in a loop over runs. */
-    private final int copySlot;
-
     /** The local variables that hold the arrays of a {@link LoopColumn}. */
     private record ColumnSlots(int words, int highBits, int marks) {}
+
+    /** The local variable of the word at {@code offset} of the group. */
+    private record StateWord(int offset, TypeKind kind, int slot) {}
 
     private UpdateLoopGenerator(CodeBuilder code, UpdateLoop.Shape shape) {
         this.code = code;
@@ -82,7 +86,6 @@ final class UpdateLoopGenerator {
         sourceSlot = code.allocateLocal(TypeKind.INT);
         groupSlot = code.allocateLocal(TypeKind.INT);
         startSlot = code.allocateLocal(TypeKind.INT);
-        copySlot = code.allocateLocal(TypeKind.REFERENCE);
     }
 
     static UpdateLoop getLoop(UpdateLoop.Shape shape) {
@@ -96,11 +99,13 @@ final class UpdateLoopGenerator {
         emitCountedLoop(indexSlot, SIZE_SLOT, () -> {
             code.aload(GROUPS_SLOT).iload(indexSlot).iaload().istore(groupSlot);
             code.iload(groupSlot).loadConstant(shape.stride()).imul().istore(startSlot);
+            presenceWordsByOffset.values().forEach(this::loadFromGroup);
             if (shape.byRuns()) {
                 emitRun(accumulatorSlots);
             } else {
                 emitRow(indexSlot, accumulatorSlots);
             }
+            presenceWordsByOffset.values().forEach(this::storeToGroup);
         });
         code.return_();
     }
@@ -126,30 +131,29 @@ final class UpdateLoopGenerator {
         }
         PresenceBit presence = call.update().presence();
         if (presence != null) {
-            presenceSlotsByOffset.computeIfAbsent(presence.offset(), _ -> code.allocateLocal(TypeKind.LONG));
+            presenceWordsByOffset.computeIfAbsent(presence.offset(), offset -> allocateWord(offset, long.class));
         }
+        List<StateWord> words = new ArrayList<>();
+        for (WordFunction function : call.update().functions()) {
+            words.add(allocateWord(
+                    call.update().offset() + words.size(), function.method().getReturnType()));
+        }
+        wordsByCall.put(call, words);
         code.aload(ACCUMULATORS_SLOT)
                 .loadConstant(callIndex)
                 .aaload()
-                .checkcast(describeClass(call.update().owner()));
+                .checkcast(describeClass(call.update().getOwner()));
         return storeReference();
     }
 
     private void emitRun(int[] accumulatorSlots) {
-        code.loadConstant(shape.stride()).newarray(TypeKind.LONG).astore(copySlot);
-        for (int offset = 0; offset < shape.stride(); offset++) {
-            loadTargetAndIndex(offset);
-            loadStateAndIndex(startSlot, offset).laload().lastore();
-        }
+        wordsByCall.values().forEach(words -> words.forEach(this::loadFromGroup));
         int counterSlot = code.allocateLocal(TypeKind.INT);
         int endSlot = code.allocateLocal(TypeKind.INT);
         code.aload(RUN_STARTS_SLOT).iload(indexSlot).iaload().istore(counterSlot);
         code.aload(RUN_STARTS_SLOT).iload(indexSlot).iconst_1().iadd().iaload().istore(endSlot);
         emitCountedLoop(counterSlot, endSlot, () -> emitRow(counterSlot, accumulatorSlots));
-        for (int offset = 0; offset < shape.stride(); offset++) {
-            loadStateAndIndex(startSlot, offset);
-            loadTargetAndIndex(offset).laload().lastore();
-        }
+        wordsByCall.values().forEach(words -> words.forEach(this::storeToGroup));
     }
 
     private void emitRow(int counterSlot, int[] accumulatorSlots) {
@@ -157,16 +161,12 @@ final class UpdateLoopGenerator {
         code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1)
                 .imul()
                 .istore(sourceSlot);
-        presenceSlotsByOffset.forEach(
-                (offset, slot) -> loadTargetAndIndex(offset).laload().lstore(slot));
         for (int i = 0; i < accumulatorSlots.length; i++) {
             Label afterCall = code.newLabel();
             emitGuard(shape.calls().get(i), afterCall);
             emitCall(shape.calls().get(i), accumulatorSlots[i]);
             code.labelBinding(afterCall);
         }
-        presenceSlotsByOffset.forEach(
-                (offset, slot) -> loadTargetAndIndex(offset).lload(slot).lastore());
     }
 
     /** Jumps to {@code afterCall} if the source has no value for {@code call}. */
@@ -184,29 +184,40 @@ final class UpdateLoopGenerator {
     }
 
     private void emitCall(UpdateCall call, int accumulatorSlot) {
-        WordUpdate update = call.update();
-        code.aload(accumulatorSlot);
-        loadTargetAndIndex(update.offset());
-        List<ClassDesc> parameters = new ArrayList<>(List.of(CD_long.arrayType(), CD_int));
-        for (Operand operand : update.operands()) {
-            loadOperand(call, operand);
-            parameters.add(operand == Operand.GROUP ? CD_int : CD_long);
+        List<StateWord> words = getStateWords(call);
+        List<StateWord> wordsInMemory = shape.byRuns() ? List.of() : words;
+        wordsInMemory.forEach(this::loadFromGroup);
+        for (WordFunction function : call.update().functions()) {
+            Method method = function.method();
+            code.aload(accumulatorSlot);
+            for (int i = 0; i < function.operands().size(); i++) {
+                loadOperand(call, function.operands().get(i), TypeKind.from(method.getParameterTypes()[i]));
+            }
+            MethodType type = MethodType.methodType(method.getReturnType(), method.getParameterTypes());
+            code.invokevirtual(
+                    describeClass(method.getDeclaringClass()),
+                    method.getName(),
+                    type.describeConstable().orElseThrow());
         }
-        code.invokevirtual(describeClass(update.owner()), update.methodName(), MethodTypeDesc.of(CD_void, parameters));
-        PresenceBit presence = update.presence();
+        words.reversed().forEach(word -> code.storeLocal(word.kind(), word.slot()));
+        wordsInMemory.forEach(this::storeToGroup);
+        PresenceBit presence = call.update().presence();
         if (presence != null) {
             int slot = getPresenceSlot(presence);
             code.lload(slot).loadConstant(presence.mask()).lor().lstore(slot);
         }
     }
 
-    private void loadOperand(UpdateCall call, Operand operand) {
+    private void loadOperand(UpdateCall call, Operand operand, TypeKind kind) {
         switch (operand) {
-            case FIRST_WORD -> loadSourceWord(call, 0);
-            case SECOND_WORD -> loadSourceWord(call, 1);
-            case THIRD_WORD -> loadSourceWord(call, 2);
-            case HIGH_WORD -> {
-                loadSourceWord(call, 0);
+            case STATE_0 -> code.loadLocal(kind, getStateWords(call).get(0).slot());
+            case STATE_1 -> code.loadLocal(kind, getStateWords(call).get(1).slot());
+            case STATE_2 -> code.loadLocal(kind, getStateWords(call).get(2).slot());
+            case INPUT_0 -> loadSourceWord(call, 0, kind);
+            case INPUT_1 -> loadSourceWord(call, 1, kind);
+            case INPUT_2 -> loadSourceWord(call, 2, kind);
+            case INPUT_HIGH -> {
+                loadSourceWord(call, 0, kind);
                 code.loadConstant(Long.SIZE - 1).lshr();
                 code.aload(getInputSlots(call, 0).highBits())
                         .iload(sourceSlot)
@@ -222,12 +233,41 @@ final class UpdateLoopGenerator {
         }
     }
 
-    private void loadSourceWord(UpdateCall call, int input) {
+    private void loadSourceWord(UpdateCall call, int input, TypeKind kind) {
         if (shape.kind() == InputKind.GROUPS) {
             loadStateAndIndex(sourceSlot, call.update().offset() + input).laload();
         } else {
             code.aload(getInputSlots(call, input).words()).iload(sourceSlot).laload();
         }
+        convertFromBits(kind);
+    }
+
+    private StateWord allocateWord(int offset, Class<?> type) {
+        return new StateWord(offset, TypeKind.from(type), code.allocateLocal(TypeKind.from(type)));
+    }
+
+    private void loadFromGroup(StateWord word) {
+        loadStateAndIndex(startSlot, word.offset()).laload();
+        convertFromBits(word.kind());
+        code.storeLocal(word.kind(), word.slot());
+    }
+
+    private void storeToGroup(StateWord word) {
+        loadStateAndIndex(startSlot, word.offset()).loadLocal(word.kind(), word.slot());
+        if (word.kind() == TypeKind.DOUBLE) {
+            code.invokestatic(CD_Double, "doubleToRawLongBits", MethodTypeDesc.of(CD_long, CD_double));
+        }
+        code.lastore();
+    }
+
+    private void convertFromBits(TypeKind kind) {
+        if (kind == TypeKind.DOUBLE) {
+            code.invokestatic(CD_Double, "longBitsToDouble", MethodTypeDesc.of(CD_double, CD_long));
+        }
+    }
+
+    private List<StateWord> getStateWords(UpdateCall call) {
+        return Objects.requireNonNull(wordsByCall.get(call));
     }
 
     private ColumnSlots getInputSlots(UpdateCall call, int input) {
@@ -235,11 +275,8 @@ final class UpdateLoopGenerator {
     }
 
     private int getPresenceSlot(PresenceBit presence) {
-        return Objects.requireNonNull(presenceSlotsByOffset.get(presence.offset()));
-    }
-
-    private CodeBuilder loadTargetAndIndex(int offset) {
-        return shape.byRuns() ? code.aload(copySlot).loadConstant(offset) : loadStateAndIndex(startSlot, offset);
+        return Objects.requireNonNull(presenceWordsByOffset.get(presence.offset()))
+                .slot();
     }
 
     private CodeBuilder loadStateAndIndex(int groupStartSlot, int offset) {
