@@ -75,12 +75,13 @@ public final class TimeRange {
             int start = runs.getStart(run) - borrowed.previousSizes[run];
             int end = runs.getEnd(run);
             maxSize = Math.max(maxSize, end - start);
-            long startTime = cursor.getWord(start);
-            for (int row = runs.getStart(run); row < end; row++) {
-                while (Long.compareUnsigned(blockTimes[row] - startTime, precedingNanos) > 0) {
-                    startTime = cursor.getWord(++start);
-                }
+            // Each iteration advances either the start or the row, without a branch, because they alternate at random.
+            for (int row = runs.getStart(run); row < end; ) {
+                long elapsedNanos = blockTimes[row] - cursor.getWord(start);
+                int expiredBit = (int) (((precedingNanos - elapsedNanos) | elapsedNanos) >>> 63);
                 sizes[row] = row + 1 - start;
+                start += expiredBit;
+                row += 1 - expiredBit;
             }
             borrowed.lastSizes[run] = end - start;
             records.setField(runs.getKeyId(run), lastSizeField, end - start);
