@@ -136,3 +136,6 @@ frames in one pass. **The main job loses about 75 ns per event**: its worker too
 97.4 in simultaneous runs. Its output is 5% smaller.
 
 Acceleration was rejected again. It saves 20 to 40 ns per event, adds 3 to 7% to every replica's disk and network traffic, and needs native state that must be closed.
+
+In a second run, blocks of 256 KB were no faster: 97 against 92 ns for `standard.sql`, and 161 against 146 as JSON. Neither was reusing the library's
+hash table. Without compression, `standard.sql` takes 22 ns and 37.4 bytes per row, so lz4 costs the main job about 190 ns per event and saves 44% of its bytes.

@@ -27,3 +27,34 @@ between 88 and 107 s from round to round, so a variant is divided by the default
 
 Without C2 it is cheapest, but the coordinator also runs previews, reads results and copies source records, and those loops need C2. The
 higher thresholds cost elapsed time where cores are idle: creating the queries took 7.6 to 8.3 s, against 6.4 to 7.4 s.
+Twenty later runs with the kept thresholds, in which the workers were 7% slower too, gave 8.1 to 10.0 s and 16.4 to 19.3 s. So the gain is certain only
+before the queries run, which efficiency does not count. The serial collector, and excluding libraries from C2, changed nothing.
+
+## The worker
+
+**No option was kept.** What the compiler saves, the tasks lose in profiled code, as [an earlier entry](system-tuning.md) found for other options.
+The thresholds are those of C2 for invocations, for invocations plus iterations, and for iterations, in thousands. The defaults are 5, 15 and 40.
+
+| variant | JIT, s | tasks, s | whole worker over the default, per round |
+| --- | --- | --- | --- |
+| default | 18 to 22 | 63 to 77 | |
+| thresholds 60, 60, 60 | 13 to 16 | 78 to 82 | 1.00, 1.00, 1.00, 0.98 |
+| thresholds 100, 300, 800 | 8 to 10 | 77 to 81 | 0.94, 1.06 |
+| thresholds 500, 1,000, 4,000, after 30 invocations | 5 | 79 to 92 | 1.00, 1.04 |
+| no inlining of per-batch methods such as `acceptBatch`, `read` and `grow*` | 19 to 21 | 75 to 80 | 1.04, 1.00, 1.00, 1.00 |
+| that with thresholds 60, 60, 60 | 12 to 14 | 77 to 85 | 1.01, 1.02, 0.97, 0.96 |
+| that with thresholds 100, 300, 800 | 7 to 8 | 72 to 85 | 0.96, 0.99 |
+| thresholds 100, 300, 800, unrolling by at most 4, no partial peeling | 8 to 9 | 82 to 84 | 0.96, 1.12 |
+| a directive that keeps Kafka's client, Jackson, Netty, streams and the planner out of C2 | 16 to 17 | 71 | 0.99, 0.95 |
+| that with thresholds 60, 60, 60 and less inlining | 12 to 13 | 76 to 85 | 0.99, 1.01, 0.93, 0.97 |
+| JDK 25's ahead-of-time cache, with profiles from a run of the same job | 16 | 70 to 72 | 0.97, 0.96 |
+| that with thresholds 100, 300, 800 | 8 | 77 | 0.96 |
+
+The cache holds classes and profiles but no machine code, so C2 still compiles everything. Its 3 to 4% is an upper bound, because it was trained on the
+measured queries. Each build would need a training run with a broker, and the cache fits only one JDK build. It is worth another try
+when a JDK caches compiled code.
+
+## What this means for the target
+
+Twice the efficiency allows about 53 CPU-seconds on this machine. At the speed of the second half, 1,260 to 1,560 ns per event, the
+worker alone would take 75 to 94 s. Even with no start-up and no coordinator the target would be missed, so it depends on the cost per event.
