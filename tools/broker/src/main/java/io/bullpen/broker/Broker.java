@@ -1,5 +1,7 @@
 package io.bullpen.broker;
 
+import io.bullpen.broker.wal.AcksUpgradingPoolFactory;
+import io.bullpen.broker.wal.WalLogManager;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.List;
@@ -8,6 +10,7 @@ import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import kafka.server.KafkaRequestHandlerPoolFactory;
 import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
@@ -32,6 +35,7 @@ public final class Broker implements AutoCloseable {
     private Broker(KafkaConfig configuration) {
         var storage =
                 KafkaRaftServer.initializeLogDirs(configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
+        var handlerPools = WalLogManager.isApplicable(configuration) ? new AcksUpgradingPoolFactory() : new KafkaRequestHandlerPoolFactory();
         shared = new SharedServer(
                 configuration,
                 storage._1(),
@@ -41,7 +45,12 @@ public final class Broker implements AutoCloseable {
                         configuration.quorumConfig().voters())),
                 /* bootstrapServers= */ List.of(),
                 new StandardFaultHandlerFactory(),
-                ServerSocketFactory.INSTANCE);
+                ServerSocketFactory.INSTANCE) {
+            @Override
+            public KafkaRequestHandlerPoolFactory requestHandlerPoolFactory() {
+                return handlerPools;
+            }
+        };
         broker = new CorrectedBrokerServer(shared);
         controller = new ControllerServer(shared, KafkaRaftServer.configSchema(), storage._2());
     }

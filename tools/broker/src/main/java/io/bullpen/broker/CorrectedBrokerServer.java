@@ -1,5 +1,8 @@
 package io.bullpen.broker;
 
+import io.bullpen.broker.wal.WalLogManager;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import kafka.server.BrokerServer;
 import kafka.server.SharedServer;
@@ -7,17 +10,27 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.metadata.KRaftMetadataCache;
+import org.apache.kafka.storage.internals.log.LogManager;
 
-/**
- * A broker whose transaction coordinator waits for a partition that has no leader. Kafka's own takes that partition for
- * deleted and omits its marker, so the transaction stays open there and blocks its readers forever.
- */
+/** Replaces parts of Kafka's broker by overriding the Scala setters that {@link #startup} calls with new instances. */
 final class CorrectedBrokerServer extends BrokerServer {
     CorrectedBrokerServer(SharedServer shared) {
         super(shared);
     }
 
-    /** Overrides the Scala setter, which {@link #startup} calls with a new and empty cache. */
+    @Override
+    public void logManager_$eq(LogManager original) {
+        try {
+            super.logManager_$eq(WalLogManager.recoverAndReplace(this, original));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the write-ahead log: " + e.getMessage(), e);
+        }
+    }
+
+    /**
+     * Makes the transaction coordinator wait for a partition that has no leader. Kafka's own takes that partition for
+     * deleted and omits its marker, so the transaction stays open there and blocks its readers forever.
+     */
     @Override
     public void metadataCache_$eq(KRaftMetadataCache emptyCache) {
         super.metadataCache_$eq(
