@@ -36,6 +36,7 @@ final class RunningTask {
                 outputWriter,
                 start,
                 2 * context.getSettings().maxStepBytes(),
+                new CommitSchedule(context.getSettings().latencyTargetMillis(), context.getStepIntervalMillis()),
                 this::onProgress);
         reader = new SourceReader(context, catalog.getStream(context.dataflow().table()), sink, this::onProgress);
         runner = new StepRunner(context, catalog, reader, sink, store, this::onProgress);

@@ -167,15 +167,15 @@ final class Sequencer {
         Position boundary = findNextBoundary(progress.firstRowNanos());
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
-        } else if (backlogged || passesWholeSecond(limit) || scope.getElapsedMillis() >= nextStepMillis) {
+        } else if (backlogged || passesWholeSecond(lastEnd, limit) || scope.getElapsedMillis() >= nextStepMillis) {
             // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
             startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
         }
     }
 
     /** Most windows end at whole seconds. Their results are the largest to commit, so they do not wait for the interval. */
-    private boolean passesWholeSecond(Position limit) {
-        return TimeUnit.NANOSECONDS.toSeconds(limit.timeNanos()) > TimeUnit.NANOSECONDS.toSeconds(lastEnd.timeNanos());
+    static boolean passesWholeSecond(Position start, Position end) {
+        return TimeUnit.NANOSECONDS.toSeconds(end.timeNanos()) > TimeUnit.NANOSECONDS.toSeconds(start.timeNanos());
     }
 
     private Position findNextBoundary(long firstRowNanos) {
@@ -233,7 +233,7 @@ final class Sequencer {
         int nextRowBudget =
                 Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
         announcer.accept(
-                new TaskMessage.StepStart(lastStep, end, catalog.version(), checkpoint, planChange, nextRowBudget));
+                new TaskMessage.StepStart(lastStep, end, catalog.version(), checkpoint, planChange, full, nextRowBudget));
         nextStepMillis = scope.getElapsedMillis() + intervalMillis;
         scope.schedule(intervalMillis, this::tryStartStep);
     }

@@ -220,6 +220,9 @@ final class StepRunner {
             var _ = sink.requireReadPositions();
             reportCheckpoint(step, outputCommitted);
         }
+        if (step.getAnnouncement().isUrgent()) {
+            sink.expediteCommit();
+        }
         sink.flush();
         if (step.getAnnouncement().planChange()) {
             graphs.markOutdated();

@@ -20,6 +20,8 @@ public enum TaskMetric {
     BUSY_MILLIS,
     /** Gauge: the duration of the last commit. */
     LAST_COMMIT_MILLIS,
+    /** Gauge: the time between commits that the latency target allows. */
+    COMMIT_INTERVAL_MILLIS,
     /** Gauge: the longest time for which writing state has occupied the task. */
     MAX_SNAPSHOT_MILLIS,
     /** Gauge: the most steps that have been in progress at once. */

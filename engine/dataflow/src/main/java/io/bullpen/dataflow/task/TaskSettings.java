@@ -6,6 +6,7 @@ import java.nio.file.Path;
  * The limits and intervals of a task. None of them affects results.
  *
  * @param stepIntervalMillis the least time between steps when there is no backlog; it trades latency for batch size
+ * @param latencyTargetMillis the commit latency within which commits are spaced; 0 commits each step at once
  * @param checkpointIntervalMillis the default of a table's {@code 'checkpoint-interval'}
  * @param maxStepRows the rows that one reader releases in a step, approximately
  * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
@@ -19,6 +20,7 @@ import java.nio.file.Path;
  */
 public record TaskSettings(
         int stepIntervalMillis,
+        int latencyTargetMillis,
         int checkpointIntervalMillis,
         int maxStepRows,
         long maxStepBytes,
@@ -37,6 +39,7 @@ public record TaskSettings(
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
         return new TaskSettings(
                 100,
+                1000,
                 DEFAULT_CHECKPOINT_INTERVAL_MILLIS,
                 Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
@@ -54,9 +57,10 @@ public record TaskSettings(
         return maxMemoryBytes / 5 * 4;
     }
 
-    public TaskSettings withIntervals(int newStepIntervalMillis, int newCheckpointIntervalMillis) {
+    public TaskSettings withIntervals(int newStepIntervalMillis, int newLatencyTargetMillis, int newCheckpointIntervalMillis) {
         return new TaskSettings(
                 newStepIntervalMillis,
+                newLatencyTargetMillis,
                 newCheckpointIntervalMillis,
                 maxStepRows,
                 maxStepBytes,

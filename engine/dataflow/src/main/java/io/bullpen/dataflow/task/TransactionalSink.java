@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits whole steps and side outputs, each time together with the position that they reach. What arrives during one
- * commit forms the next transaction.
+ * Commits whole steps and side outputs, each time together with the position that they reach. What arrives until the
+ * next commit is due forms one transaction.
  */
 final class TransactionalSink {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionalSink.class);
@@ -39,6 +39,7 @@ final class TransactionalSink {
     private final long maxPendingBytes;
     private final Map<TaskMetric, Long> metrics = new EnumMap<>(TaskMetric.class);
     private final LogWriter writer;
+    private final CommitSchedule schedule;
     private final Runnable commitListener;
     private final Map<Integer, String> topicsByQuery = new HashMap<>();
     private final Map<Integer, Long> sideOutputOffsets = new TreeMap<>();
@@ -52,6 +53,9 @@ final class TransactionalSink {
     private boolean committing;
     private long commitStartMillis;
 
+    /** The time of the flush that was scheduled last. */
+    private long scheduledFlushMillis = Long.MIN_VALUE;
+
     private record PendingChunk(LogPartition partition, Page records) {}
 
     private static final class Transaction {
@@ -63,6 +67,7 @@ final class TransactionalSink {
         long errorRowCount;
         int stepCount;
         boolean storesReadPositions;
+        boolean expedited;
     }
 
     /** Starts at position {@code start}, and is full when more than {@code maxPendingBytes} wait for a commit to begin. */
@@ -73,12 +78,14 @@ final class TransactionalSink {
             LogWriter writer,
             Position start,
             long maxPendingBytes,
+            CommitSchedule schedule,
             Runnable commitListener) {
         this.id = id;
         this.namespace = namespace;
         this.scope = scope;
         this.maxPendingBytes = maxPendingBytes;
         this.writer = writer;
+        this.schedule = schedule;
         this.commitListener = commitListener;
         counter = new OutputCounter(scope);
         position = start;
@@ -125,9 +132,23 @@ final class TransactionalSink {
         return next.committed;
     }
 
-    /** Commits what has been added, now or after the commit in flight. */
+    /** Exempts what has been added from the schedule. */
+    void expediteCommit() {
+        next.expedited = true;
+    }
+
+    /** Commits what has been added, as soon as it is due and no commit is in flight. */
     void flush() {
         if (committing || (next.chunks.isEmpty() && next.stepCount == 0 && !next.storesReadPositions)) {
+            return;
+        }
+        long dueMillis = getDueMillis();
+        long nowMillis = scope.getElapsedMillis();
+        if (dueMillis > nowMillis) {
+            if (dueMillis != scheduledFlushMillis) {
+                scheduledFlushMillis = dueMillis;
+                scope.schedule(dueMillis - nowMillis, this::flush);
+            }
             return;
         }
         Transaction transaction = next;
@@ -150,6 +171,8 @@ final class TransactionalSink {
             addToMetric(TaskMetric.COMMITS, 1);
             long durationMillis = scope.getElapsedMillis() - commitStartMillis;
             metrics.put(TaskMetric.LAST_COMMIT_MILLIS, durationMillis);
+            schedule.recordCommit(commitStartMillis, durationMillis);
+            metrics.put(TaskMetric.COMMIT_INTERVAL_MILLIS, schedule.getIntervalMillis());
             LOGGER.debug(
                     "task={} commit_steps={} bytes={} duration={} end={}",
                     id.index(),
@@ -191,6 +214,16 @@ final class TransactionalSink {
 
     long getCommitWaitMillis() {
         return committing ? scope.getElapsedMillis() - commitStartMillis : 0;
+    }
+
+    private long getDueMillis() {
+        // A large transaction has amortized its fixed cost, and must not fill the sink.
+        if (next.expedited || next.storesReadPositions || next.chunks.isEmpty() || next.byteCount > maxPendingBytes / 4) {
+            return Long.MIN_VALUE;
+        }
+        return next.stepCount > 0
+                ? schedule.getStepDueMillis(committedPosition, position)
+                : schedule.getSideOutputDueMillis();
     }
 
     private void addToMetric(TaskMetric metric, long amount) {

@@ -40,14 +40,7 @@ class TransactionalSinkTest {
     private final LogService client = log.connect(process);
     private final List<Throwable> failures = new ArrayList<>();
     private final LogPartition latePartition = NAMESPACE.getLatePartition("t");
-    private final TransactionalSink sink = new TransactionalSink(
-            new TaskId(1, 1, 0),
-            NAMESPACE,
-            new Scope(process.createThread(), failures::add),
-            simulator.awaitResult(client.openWriter("writer")),
-            Position.atTime(0),
-            MAX_PENDING_BYTES,
-            () -> {});
+    private TransactionalSink sink = createSink(MAX_PENDING_BYTES, /* latencyTargetMillis= */ 0);
 
     @BeforeEach
     void createTopics() {
@@ -137,6 +130,68 @@ class TransactionalSinkTest {
 
         assertThat(countRecords(latePartition)).isZero();
         assertThat(failures).singleElement().isInstanceOf(LogException.class);
+    }
+
+    @Test
+    void combinesTheStepsOfOneCommitInterval() {
+        commitOnceWithLatencyTarget();
+        addLateRecord(1);
+        var _ = flushStep(2);
+        simulator.runFor(100);
+        addLateRecord(2);
+        CompletableFuture<Void> committed = flushStep(3);
+        assertThat(committed).isNotDone();
+
+        simulator.runFor(600);
+        assertThat(committed).isCompleted();
+        assertThat(sink.getMetrics()).containsEntry(TaskMetric.COMMITS, 2L);
+    }
+
+    @Test
+    void commitsAtOnceAtAWholeSecondAndOnRequest() {
+        commitOnceWithLatencyTarget();
+        addLateRecord(1);
+        CompletableFuture<Void> windowEnd = flushStep(1_000_000_000);
+        simulator.runFor(150);
+        assertThat(windowEnd).isCompleted();
+
+        addLateRecord(2);
+        sink.expediteCommit();
+        CompletableFuture<Void> expedited = flushStep(1_000_000_001);
+        simulator.runFor(150);
+        assertThat(expedited).isCompleted();
+    }
+
+    @Test
+    void commitsLateRecordsAloneOnlyIfNoStepFollows() {
+        commitOnceWithLatencyTarget();
+        for (int offset = 1; offset <= 9; offset++) {
+            addLateRecord(offset);
+            sink.flush();
+            simulator.runFor(100);
+        }
+        assertThat(sink.getMetrics()).containsEntry(TaskMetric.COMMITS, 1L);
+
+        assertThat(countRecords(latePartition)).isEqualTo(10);
+        assertThat(sink.getMetrics()).containsEntry(TaskMetric.COMMITS, 2L);
+    }
+
+    private void commitOnceWithLatencyTarget() {
+        sink = createSink(1 << 20, /* latencyTargetMillis= */ 1000);
+        addLateRecord(0);
+        simulator.awaitResult(flushStep(1));
+    }
+
+    private TransactionalSink createSink(int maxPendingBytes, int latencyTargetMillis) {
+        return new TransactionalSink(
+            new TaskId(1, 1, 0),
+            NAMESPACE,
+            new Scope(process.createThread(), failures::add),
+            simulator.awaitResult(client.openWriter("writer")),
+            Position.atTime(0),
+            maxPendingBytes,
+            new CommitSchedule(latencyTargetMillis, latencyTargetMillis / 10),
+            () -> {});
     }
 
     private void addLateRecord(int sourceOffset) {

@@ -44,6 +44,13 @@ public final class WorkerCommand implements Callable<Integer> {
                     "The least time between steps, which a large cluster raises. A longer one costs latency and saves CPU.")
     private Duration stepInterval = Duration.ZERO;
 
+    @Option(
+            names = "--latency-target",
+            paramLabel = "DURATION",
+            defaultValue = "1s",
+            description = "The commit latency to stay within. A longer one needs fewer commits, which saves the brokers' CPU.")
+    private Duration latencyTarget = Duration.ZERO;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (threadCount < 1) {
@@ -60,6 +67,7 @@ public final class WorkerCommand implements Callable<Integer> {
                         node.getDataDirectory().resolve("spill"))
                 .withIntervals(
                         Math.clamp(stepInterval.toMillis(), 1, Integer.MAX_VALUE),
+                        Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
                         TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
         Worker worker = new Worker(id, environment, taskThreads, settings);

@@ -20,6 +20,7 @@ final class LatencyEstimate {
 
     private final Deque<Sample> unprocessedSamples = new ArrayDeque<>();
     private long nowMillis;
+    private long commitIntervalMillis;
     private long lastHighMillis;
     private long lastMissMillis = Long.MIN_VALUE;
 
@@ -48,19 +49,24 @@ final class LatencyEstimate {
         unprocessedSamples.addLast(new Sample(timeMillis, available));
         unprocessedSamples.removeIf(sample -> processed.hasReached(sample.available()));
         if (!unprocessedSamples.isEmpty()
-                && timeMillis - unprocessedSamples.getFirst().timeMillis() > MAX_LOW_MILLIS) {
+                && getOldestAgeMillis() > MAX_LOW_MILLIS) {
             lastHighMillis = timeMillis;
         }
         // The latest overdue sample is processed last, so it stands for all of them.
         Sample overdue = null;
         while (!unprocessedSamples.isEmpty()
-                && timeMillis - unprocessedSamples.getFirst().timeMillis() > TARGET_MILLIS) {
+                && getOldestAgeMillis() > TARGET_MILLIS) {
             overdue = unprocessedSamples.removeFirst();
         }
         if (overdue != null) {
             unprocessedSamples.addFirst(overdue);
             lastMissMillis = timeMillis;
         }
+    }
+
+    /** Sets how long finished results may wait for their commit. A cut ends that wait, so it is not counted. */
+    void setCommitInterval(long intervalMillis) {
+        commitIntervalMillis = intervalMillis;
     }
 
     /** Records that some task does not report at {@code timeMillis}. */
@@ -81,5 +87,9 @@ final class LatencyEstimate {
     /** Returns true, for a limited time, if latency is within the target again but has not settled. */
     boolean isRecovering() {
         return lastMissMillis < nowMillis && lastMissMillis + MAX_RECOVERY_MILLIS > nowMillis && !isSettled();
+    }
+
+    private long getOldestAgeMillis() {
+        return nowMillis - unprocessedSamples.getFirst().timeMillis() - commitIntervalMillis;
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.dataflow.task.TaskMetric;
 import io.bullpen.dataflow.task.TaskStatus;
 import io.bullpen.environment.Scope;
 import java.util.HashMap;
@@ -57,6 +58,10 @@ final class LatencyMonitor {
                         .mapToLong(TaskStatus.PartitionStatus::nextOffset)
                         .sum(),
                 status.findCommittedNanos(dataflow));
+        getEstimate(dataflow).setCommitInterval(status.listTasks(dataflow).stream()
+                .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.COMMIT_INTERVAL_MILLIS, 0L))
+                .max()
+                .orElse(0));
         getEstimate(dataflow).addSample(term.getElapsedMillis(), available, processed);
     }
 }

@@ -73,6 +73,7 @@ public final class Scenario {
         beginsWithStall = random.nextInt(8) == 0;
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
+                500 * Math.floorMod(seed, 5),
                 random.nextInt(200, 4000),
                 1 << random.nextInt(1, beginsWithStall ? 4 : 9),
                 1 << random.nextInt(8, beginsWithStall ? 11 : 16),

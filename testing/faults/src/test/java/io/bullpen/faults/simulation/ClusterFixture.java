@@ -46,7 +46,7 @@ abstract class ClusterFixture {
 
     ClusterFixture(long taskHeapBytes, Path spillDirectory) {
         cluster = new SimulatedCluster(
-                simulator, TaskSettings.forHeap(taskHeapBytes, spillDirectory).withIntervals(100, 1000));
+                simulator, TaskSettings.forHeap(taskHeapBytes, spillDirectory).withIntervals(100, 1000, 1000));
         log = cluster.getLog();
         client = log.connect(new SimulatedProcess(simulator));
     }

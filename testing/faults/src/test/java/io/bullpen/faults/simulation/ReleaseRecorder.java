@@ -68,6 +68,7 @@ final class ReleaseRecorder {
                 simulator,
                 new TaskSettings(
                         100,
+                        0,
                         1000,
                         1 << 16,
                         8 << 20,
