@@ -53,6 +53,7 @@ public sealed interface TaskMessage
      * Announces a step.
      *
      * @param catalogVersion the catalog version that a task must have before it runs the step
+     * @param backlogged true if the row budget ends the step before the watermark
      * @param nextRowBudget the rows per reader for the step after this one
      */
     record StepStart(
