@@ -35,22 +35,25 @@ public final class Broker implements AutoCloseable {
     private Broker(KafkaConfig configuration) {
         var storage =
                 KafkaRaftServer.initializeLogDirs(configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
-        var handlerPools = WalLogManager.isApplicable(configuration) ? new AcksUpgradingPoolFactory() : new KafkaRequestHandlerPoolFactory();
-        shared = new SharedServer(
-                configuration,
-                storage._1(),
-                Time.SYSTEM,
-                Server.initializeMetrics(configuration, Time.SYSTEM, CLUSTER_ID),
-                CompletableFuture.completedFuture(QuorumConfig.parseVoterConnections(
-                        configuration.quorumConfig().voters())),
-                /* bootstrapServers= */ List.of(),
-                new StandardFaultHandlerFactory(),
-                ServerSocketFactory.INSTANCE) {
-            @Override
-            public KafkaRequestHandlerPoolFactory requestHandlerPoolFactory() {
-                return handlerPools;
-            }
-        };
+        var handlerPools = WalLogManager.isApplicable(configuration)
+                ? new AcksUpgradingPoolFactory()
+                : new KafkaRequestHandlerPoolFactory();
+        shared =
+                new SharedServer(
+                        configuration,
+                        storage._1(),
+                        Time.SYSTEM,
+                        Server.initializeMetrics(configuration, Time.SYSTEM, CLUSTER_ID),
+                        CompletableFuture.completedFuture(QuorumConfig.parseVoterConnections(
+                                configuration.quorumConfig().voters())),
+                        /* bootstrapServers= */ List.of(),
+                        new StandardFaultHandlerFactory(),
+                        ServerSocketFactory.INSTANCE) {
+                    @Override
+                    public KafkaRequestHandlerPoolFactory requestHandlerPoolFactory() {
+                        return handlerPools;
+                    }
+                };
         broker = new CorrectedBrokerServer(shared);
         controller = new ControllerServer(shared, KafkaRaftServer.configSchema(), storage._2());
     }

@@ -65,7 +65,8 @@ record DurabilityProbe(String address, Path historyFile) {
     /** Writes {@code roundCount} times to every partition, while a consumer reads. */
     void writeAndRead(int roundCount) throws Exception {
         createTopics();
-        try (var history = new PrintStream(new FileOutputStream(historyFile.toFile(), true), true, StandardCharsets.UTF_8);
+        try (var history = new PrintStream(
+                        new FileOutputStream(historyFile.toFile(), true), true, StandardCharsets.UTF_8);
                 var threads = Executors.newCachedThreadPool()) {
             List<Future<Integer>> writers = TOPICS.stream()
                     .map(topic -> threads.submit(() -> writeRounds(topic, roundCount, history)))
@@ -116,8 +117,10 @@ record DurabilityProbe(String address, Path historyFile) {
                     .filter(topic -> !existing.contains(topic))
                     .map(topic -> new NewTopic(topic, PARTITION_COUNT, (short) 1)
                             .configs(Map.of(
-                                    "segment.bytes", Integer.toString(1 << 20),
-                                    "cleanup.policy", topic.equals(COMPACTED_TOPIC) ? "compact" : "delete")))
+                                    "segment.bytes",
+                                    Integer.toString(1 << 20),
+                                    "cleanup.policy",
+                                    topic.equals(COMPACTED_TOPIC) ? "compact" : "delete")))
                     .toList();
             admin.createTopics(topics).all().get();
         }
@@ -136,7 +139,8 @@ record DurabilityProbe(String address, Path historyFile) {
                 if (transactional) {
                     producer.beginTransaction();
                 }
-                List<String> lines = sendRound(producer, topic, permanent ? UUID.randomUUID().toString() : temporaryKey);
+                List<String> lines =
+                        sendRound(producer, topic, permanent ? UUID.randomUUID().toString() : temporaryKey);
                 if (transactional && permanent) {
                     producer.commitTransaction();
                 } else if (transactional) {
@@ -168,7 +172,8 @@ record DurabilityProbe(String address, Path historyFile) {
             while (!finished.getAsBoolean()) {
                 for (var record : consumer.poll(Duration.ofMillis(100))) {
                     if (!record.key().equals(REPEATED_KEY)) {
-                        history.println(formatRecord(record.topic(), record.partition(), record.offset(), record.key()));
+                        history.println(
+                                formatRecord(record.topic(), record.partition(), record.offset(), record.key()));
                     }
                 }
             }
@@ -186,11 +191,18 @@ record DurabilityProbe(String address, Path historyFile) {
 
     private KafkaConsumer<String, String> openConsumer() {
         var consumer = new KafkaConsumer<>(
-                Map.of("bootstrap.servers", address, "isolation.level", "read_committed", "auto.offset.reset", "earliest"),
+                Map.of(
+                        "bootstrap.servers",
+                        address,
+                        "isolation.level",
+                        "read_committed",
+                        "auto.offset.reset",
+                        "earliest"),
                 new StringDeserializer(),
                 new StringDeserializer());
         consumer.assign(TOPICS.stream()
-                .flatMap(topic -> IntStream.range(0, PARTITION_COUNT).mapToObj(index -> new TopicPartition(topic, index)))
+                .flatMap(topic ->
+                        IntStream.range(0, PARTITION_COUNT).mapToObj(index -> new TopicPartition(topic, index)))
                 .toList());
         return consumer;
     }

@@ -35,7 +35,8 @@ class WriteAheadRecoveryTest {
         }
         List<Path> files = listFiles(getCopyDirectory(), "write-ahead-.*");
         Files.write(files.getLast(), new byte[] {0, 0, 1, 0, 7, 7, 7, 7, 7}, StandardOpenOption.APPEND);
-        Files.delete(listFiles(getCopyDirectory().resolve("probe.acks-all-0"), ".*\\.log").getLast());
+        Files.delete(listFiles(getCopyDirectory().resolve("probe.acks-all-0"), ".*\\.log")
+                .getLast());
 
         assertCopyLosesNothing(ROLLING_ROUND_COUNT);
     }
@@ -52,7 +53,8 @@ class WriteAheadRecoveryTest {
             }
             Map<Path, Long> syncedSizes = new HashMap<>();
             listFiles(original.dataDirectory(), ".*\\.log")
-                    .forEach(segment -> syncedSizes.put(segment, segment.toFile().length()));
+                    .forEach(
+                            segment -> syncedSizes.put(segment, segment.toFile().length()));
             createProbe(original).writeAndRead(3);
             copyFiles(original.dataDirectory(), syncedSizes);
         }
@@ -77,7 +79,8 @@ class WriteAheadRecoveryTest {
             assertThat(createProbe(copy).readHistory()).hasSize(roundCount / 3 * 2 * 16);
             assertThat(createProbe(copy).countLostRecords()).isEmpty();
         }
-        assertThat(listFiles(getCopyDirectory(), "write-ahead-.*")).allMatch(file -> file.toFile().length() == 0);
+        assertThat(listFiles(getCopyDirectory(), "write-ahead-.*"))
+                .allMatch(file -> file.toFile().length() == 0);
     }
 
     private static boolean isCompacted(Path segment) {
@@ -86,7 +89,8 @@ class WriteAheadRecoveryTest {
     }
 
     private BrokerSettings createSettings(String name, Map<String, String> overrides) {
-        BrokerSettings settings = BrokerSettings.forLoopback(directory.resolve(name), 1).getFirst();
+        BrokerSettings settings =
+                BrokerSettings.forLoopback(directory.resolve(name), 1).getFirst();
         Map<String, String> properties = new HashMap<>(settings.properties());
         properties.put("log.flush.interval.messages", "1");
         // Kafka then stores no recovery point, which would exempt the segments that the test cuts from its recovery.
@@ -127,6 +131,9 @@ class WriteAheadRecoveryTest {
         if (names == null) {
             return root.getFileName().toString().matches(namePattern) ? List.of(root) : List.of();
         }
-        return Stream.of(names).sorted().flatMap(name -> listFiles(root.resolve(name), namePattern).stream()).toList();
+        return Stream.of(names)
+                .sorted()
+                .flatMap(name -> listFiles(root.resolve(name), namePattern).stream())
+                .toList();
     }
 }

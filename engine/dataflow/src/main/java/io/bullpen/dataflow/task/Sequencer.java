@@ -232,8 +232,8 @@ final class Sequencer {
         lastEnd = end;
         int nextRowBudget =
                 Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
-        announcer.accept(
-                new TaskMessage.StepStart(lastStep, end, catalog.version(), checkpoint, planChange, full, nextRowBudget));
+        announcer.accept(new TaskMessage.StepStart(
+                lastStep, end, catalog.version(), checkpoint, planChange, full, nextRowBudget));
         nextStepMillis = scope.getElapsedMillis() + intervalMillis;
         scope.schedule(intervalMillis, this::tryStartStep);
     }

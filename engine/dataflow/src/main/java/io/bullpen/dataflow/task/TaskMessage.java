@@ -57,7 +57,13 @@ public sealed interface TaskMessage
      * @param nextRowBudget the rows per reader for the step after this one
      */
     record StepStart(
-            long step, Position end, long catalogVersion, boolean checkpoint, boolean planChange, boolean backlogged, int nextRowBudget)
+            long step,
+            Position end,
+            long catalogVersion,
+            boolean checkpoint,
+            boolean planChange,
+            boolean backlogged,
+            int nextRowBudget)
             implements TaskMessage {
         /** Returns true if a checkpoint or a statement waits for the step's commit, or a backlog has delayed its rows. */
         boolean isUrgent() {

@@ -57,7 +57,8 @@ public record TaskSettings(
         return maxMemoryBytes / 5 * 4;
     }
 
-    public TaskSettings withIntervals(int newStepIntervalMillis, int newLatencyTargetMillis, int newCheckpointIntervalMillis) {
+    public TaskSettings withIntervals(
+            int newStepIntervalMillis, int newLatencyTargetMillis, int newCheckpointIntervalMillis) {
         return new TaskSettings(
                 newStepIntervalMillis,
                 newLatencyTargetMillis,

@@ -218,7 +218,10 @@ final class TransactionalSink {
 
     private long getDueMillis() {
         // A large transaction has amortized its fixed cost, and must not fill the sink.
-        if (next.expedited || next.storesReadPositions || next.chunks.isEmpty() || next.byteCount > maxPendingBytes / 4) {
+        if (next.expedited
+                || next.storesReadPositions
+                || next.chunks.isEmpty()
+                || next.byteCount > maxPendingBytes / 4) {
             return Long.MIN_VALUE;
         }
         return next.stepCount > 0

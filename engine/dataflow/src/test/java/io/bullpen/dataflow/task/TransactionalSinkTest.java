@@ -184,14 +184,14 @@ class TransactionalSinkTest {
 
     private TransactionalSink createSink(int maxPendingBytes, int latencyTargetMillis) {
         return new TransactionalSink(
-            new TaskId(1, 1, 0),
-            NAMESPACE,
-            new Scope(process.createThread(), failures::add),
-            simulator.awaitResult(client.openWriter("writer")),
-            Position.atTime(0),
-            maxPendingBytes,
-            new CommitSchedule(latencyTargetMillis, latencyTargetMillis / 10),
-            () -> {});
+                new TaskId(1, 1, 0),
+                NAMESPACE,
+                new Scope(process.createThread(), failures::add),
+                simulator.awaitResult(client.openWriter("writer")),
+                Position.atTime(0),
+                maxPendingBytes,
+                new CommitSchedule(latencyTargetMillis, latencyTargetMillis / 10),
+                () -> {});
     }
 
     private void addLateRecord(int sourceOffset) {

@@ -48,7 +48,8 @@ public final class WorkerCommand implements Callable<Integer> {
             names = "--latency-target",
             paramLabel = "DURATION",
             defaultValue = "1s",
-            description = "The commit latency to stay within. A longer one needs fewer commits, which saves the brokers' CPU.")
+            description =
+                    "The commit latency to stay within. A longer one needs fewer commits, which saves the brokers' CPU.")
     private Duration latencyTarget = Duration.ZERO;
 
     @Override

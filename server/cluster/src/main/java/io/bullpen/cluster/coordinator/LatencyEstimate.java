@@ -48,14 +48,12 @@ final class LatencyEstimate {
         nowMillis = timeMillis;
         unprocessedSamples.addLast(new Sample(timeMillis, available));
         unprocessedSamples.removeIf(sample -> processed.hasReached(sample.available()));
-        if (!unprocessedSamples.isEmpty()
-                && getOldestAgeMillis() > MAX_LOW_MILLIS) {
+        if (!unprocessedSamples.isEmpty() && getOldestAgeMillis() > MAX_LOW_MILLIS) {
             lastHighMillis = timeMillis;
         }
         // The latest overdue sample is processed last, so it stands for all of them.
         Sample overdue = null;
-        while (!unprocessedSamples.isEmpty()
-                && getOldestAgeMillis() > TARGET_MILLIS) {
+        while (!unprocessedSamples.isEmpty() && getOldestAgeMillis() > TARGET_MILLIS) {
             overdue = unprocessedSamples.removeFirst();
         }
         if (overdue != null) {

@@ -58,10 +58,11 @@ final class LatencyMonitor {
                         .mapToLong(TaskStatus.PartitionStatus::nextOffset)
                         .sum(),
                 status.findCommittedNanos(dataflow));
-        getEstimate(dataflow).setCommitInterval(status.listTasks(dataflow).stream()
-                .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.COMMIT_INTERVAL_MILLIS, 0L))
-                .max()
-                .orElse(0));
+        getEstimate(dataflow)
+                .setCommitInterval(status.listTasks(dataflow).stream()
+                        .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.COMMIT_INTERVAL_MILLIS, 0L))
+                        .max()
+                        .orElse(0));
         getEstimate(dataflow).addSample(term.getElapsedMillis(), available, processed);
     }
 }

@@ -31,7 +31,12 @@ public final class AcksUpgradingPoolFactory extends KafkaRequestHandlerPoolFacto
 
     @Override
     public KafkaRequestHandlerPool createPool(
-            int brokerId, RequestChannel channel, ApiRequestHandler handler, Time time, int threadCount, String nodeName) {
+            int brokerId,
+            RequestChannel channel,
+            ApiRequestHandler handler,
+            Time time,
+            int threadCount,
+            String nodeName) {
         return super.createPool(brokerId, channel, new Handler(handler), time, threadCount, nodeName);
     }
 }

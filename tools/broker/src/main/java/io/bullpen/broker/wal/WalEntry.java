@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import org.apache.kafka.common.Uuid;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.Uuid;
 
 /**
  * The bytes that one append wrote at {@code position} of the segment file that starts at {@code baseOffset}.

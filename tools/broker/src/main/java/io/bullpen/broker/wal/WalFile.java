@@ -1,64 +1,90 @@
 package io.bullpen.broker.wal;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.LogSegment;
 
-/** Makes a group durable without a write-ahead file, by syncing its segment files in parallel. */
+/** One file of the write-ahead log: a sequence of {@link WalEntry}. Its name has the version of that format. */
 final class WalFile {
-    private static final ExecutorService THREADS =
-            Executors.newFixedThreadPool(32, Thread.ofPlatform().name("segment-sync").daemon().factory());
+    private static final String NAME_PREFIX = "write-ahead-v1-";
 
-    WalFile(Path directory, long number) {}
+    private final Path directory;
+    private final long number;
+    private final Path path;
+    private final FileChannel channel;
+    private final OutputStream output;
 
-    static List<Path> listFiles(Path directory) {
-        return List.of();
+    /** The position of this file's first entry for each segment. */
+    private final Map<LogSegment, Integer> firstPositions = new LinkedHashMap<>();
+
+    /** Kafka ignores unknown files in its log {@code directory}, but refuses unknown subdirectories. */
+    WalFile(Path directory, long number) throws IOException {
+        this.directory = directory;
+        this.number = number;
+        path = directory.resolve(String.format(Locale.ROOT, "%s%012d", NAME_PREFIX, number));
+        channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
+        Utils.flushDir(directory);
     }
 
-    WalFile createSuccessor() {
-        return this;
+    /** Returns the write-ahead files in {@code directory}, oldest first. */
+    static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(NAME_PREFIX))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    WalFile createSuccessor() throws IOException {
+        return new WalFile(directory, number + 1);
     }
 
     void writeAndSync(List<Append> appends) throws IOException {
-        Map<LogSegment, Future<Append>> syncs = new HashMap<>();
         for (Append append : appends) {
-            var _ = syncs.computeIfAbsent(append.segment(), _ -> THREADS.submit(() -> syncSegment(append)));
+            firstPositions.putIfAbsent(append.segment(), append.position());
+            output.write(append.entry());
         }
-        try {
-            for (Future<Append> sync : syncs.values()) {
-                sync.get();
+        output.flush();
+        channel.force(/* metaData= */ false);
+    }
+
+    long getByteCount() throws IOException {
+        return channel.position();
+    }
+
+    /** Makes the entries durable in their segments. Kafka's recovery rebuilds their indexes. */
+    void syncSegments() throws IOException {
+        for (var entry : firstPositions.entrySet()) {
+            var records = entry.getKey().log();
+            try {
+                records.channel().force(/* metaData= */ false);
+            } catch (ClosedChannelException _) {
+                // Retention or the deletion of its topic has removed the segment.
+                continue;
             }
-        } catch (InterruptedException | ExecutionException e) {
-            throw new IOException(e);
+            if (entry.getValue() == 0) {
+                Utils.flushDirIfExists(records.file().toPath().getParent());
+            }
         }
     }
 
-    private static Append syncSegment(Append append) throws IOException {
-        try {
-            append.segment().log().channel().force(/* metaData= */ false);
-        } catch (ClosedChannelException _) {
-            return append;
-        }
-        if (append.position() == 0) {
-            Utils.flushDirIfExists(append.log().dir().toPath());
-        }
-        return append;
+    void deleteFile() throws IOException {
+        channel.close();
+        Files.delete(path);
+        Utils.flushDir(directory);
     }
-
-    long getByteCount() {
-        return 0;
-    }
-
-    void syncSegments() {}
-
-    void deleteFile() {}
 }

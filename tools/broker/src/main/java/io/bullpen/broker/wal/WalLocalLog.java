@@ -35,7 +35,8 @@ final class WalLocalLog extends LocalLog {
         LogSegment segment = segments().activeSegment();
         int position = segment.size();
         super.append(lastOffset, records);
-        var entry = new WalEntry(topicId, topicPartition().partition(), segment.baseOffset(), position, records.buffer());
+        var entry =
+                new WalEntry(topicId, topicPartition().partition(), segment.baseOffset(), position, records.buffer());
         writeAheadLog.submitAppend(new Append(this, segment, position, logEndOffsetMetadata(), entry.encodeBytes()));
     }
 

@@ -2,7 +2,6 @@ package io.bullpen.broker.wal;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +30,8 @@ public final class WalLogManager extends LogManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(WalLogManager.class);
     private static final PrivateField<LogManager, Map<TopicPartition, UnifiedLog>> CURRENT_LOGS =
             new PrivateField<>(LogManager.class, "currentLogs");
-    private static final PrivateField<UnifiedLog, LocalLog> LOCAL_LOG = new PrivateField<>(UnifiedLog.class, "localLog");
+    private static final PrivateField<UnifiedLog, LocalLog> LOCAL_LOG =
+            new PrivateField<>(UnifiedLog.class, "localLog");
 
     private final BrokerServer broker;
     private final WriteAheadLog writeAheadLog;
@@ -109,17 +109,24 @@ public final class WalLogManager extends LogManager {
                 remainingSegmentCounts,
                 isStray);
         if (!hadCleanShutdown) {
-            // A killed process leaves records in the page cache that no write-ahead file has, and they now become visible.
+            // A killed process leaves records in the page cache that no write-ahead file has, and they now become
+            // visible.
             log.flush(/* forceFlushActiveSegment= */ false);
         }
         // The cleaner must never get an original. A log without a topic ID is empty, and getOrCreateLog replaces it.
         boolean current = getLog(log.topicPartition()).equals(Optional.of(log));
-        return current && log.topicId().isPresent() ? replaceLog(log, log.topicId().get()) : log;
+        return current && log.topicId().isPresent()
+                ? replaceLog(log, log.topicId().get())
+                : log;
     }
 
     @Override
     public synchronized UnifiedLog getOrCreateLog(
-            TopicPartition partition, boolean isNew, boolean isFuture, Optional<Uuid> topicId, Optional<Uuid> directoryId)
+            TopicPartition partition,
+            boolean isNew,
+            boolean isFuture,
+            Optional<Uuid> topicId,
+            Optional<Uuid> directoryId)
             throws IOException {
         UnifiedLog log = super.getOrCreateLog(partition, isNew, isFuture, topicId, directoryId);
         return log instanceof WalUnifiedLog ? log : replaceLog(log, topicId.orElseThrow());
@@ -156,7 +163,8 @@ public final class WalLogManager extends LogManager {
 
     private static boolean raiseHighWatermark(Partition partition) {
         try {
-            return OptionConverters.toJava(partition.log()).orElse(null) instanceof WalUnifiedLog log && log.raiseHighWatermark();
+            return OptionConverters.toJava(partition.log()).orElse(null) instanceof WalUnifiedLog log
+                    && log.raiseHighWatermark();
         } catch (IOException | KafkaStorageException e) {
             // Its topic may just have been deleted, which must not delay the other partitions.
             LOGGER.warn("cannot raise the high watermark of {}", partition.topicPartition(), e);

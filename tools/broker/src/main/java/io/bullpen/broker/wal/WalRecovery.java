@@ -38,7 +38,9 @@ final class WalRecovery implements Closeable {
                 Matcher name = PARTITION_DIRECTORY.matcher(child.getFileName().toString());
                 File metadata = PartitionMetadataFile.newFile(child.toFile());
                 if (name.matches() && metadata.exists()) {
-                    Uuid topicId = new PartitionMetadataFile(metadata, failureChannel).read().topicId();
+                    Uuid topicId = new PartitionMetadataFile(metadata, failureChannel)
+                            .read()
+                            .topicId();
                     partitionDirectories.put(new PartitionId(topicId, Integer.parseInt(name.group(1))), child.toFile());
                 }
             }

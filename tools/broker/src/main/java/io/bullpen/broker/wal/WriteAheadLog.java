@@ -140,7 +140,8 @@ final class WriteAheadLog implements AutoCloseable {
     private List<Append> drainQueue() {
         List<Append> appends = new ArrayList<>();
         queue.drainTo(appends);
-        queueCapacity.release(appends.stream().mapToInt(WriteAheadLog::countPermits).sum());
+        queueCapacity.release(
+                appends.stream().mapToInt(WriteAheadLog::countPermits).sum());
         return appends;
     }
 
@@ -149,6 +150,7 @@ final class WriteAheadLog implements AutoCloseable {
     }
 
     private static ExecutorService createExecutor(String threadName) {
-        return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
     }
 }
