@@ -10,9 +10,11 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -30,10 +32,12 @@ class ClientDriversTest {
     private static final String QUERY =
             "SELECT trade_id, SUM(trade_id) OVER (ORDER BY trade_time) AS total FROM trades WHERE trade_id < ";
 
+    private static final String PYTHON = System.getenv().getOrDefault("PYTHON", "python3");
+
     private static ProcessCluster cluster;
 
     @BeforeAll
-    static void startCluster(@TempDir Path directory) {
+    static void startCluster(@TempDir Path directory) throws IOException, InterruptedException {
         cluster = new ProcessCluster(directory);
         cluster.startNodes(1);
         cluster.runCommand(
@@ -41,6 +45,8 @@ class ClientDriversTest {
         cluster.runCommand(
                 "sql -f ../../workloads/schema.sql -c",
                 "CREATE QUERY prices WITH ('start' = 'earliest') AS SELECT * FROM trades");
+        // The FETCH waits until the rows that the tests select are committed.
+        runPsql("DECLARE c CURSOR FOR SUBSCRIBE prices WHERE trade_id < 10 FROM EARLIEST; FETCH 10 FROM c");
     }
 
     @AfterAll
@@ -115,9 +121,7 @@ class ClientDriversTest {
     @ParameterizedTest
     @ValueSource(strings = {"simple", "extended"})
     void servesJdbc(String mode) throws IOException, SQLException {
-        String url = cluster.readStatus().sql();
-        try (Connection connection =
-                SqlConnections.openConnection(url + (url.contains("?") ? "&" : "?") + "preferQueryMode=" + mode)) {
+        try (Connection connection = openConnection(mode)) {
             assertThat(readColumn(connection, 2, QUERY + "? LIMIT ?", 10, 3)).containsExactly("0", "1", "3");
             executeStatement(connection, "CREATE QUERY " + mode + " WITH ('start' = 'earliest') AS " + QUERY + "?", 10);
             executeStatement(
@@ -138,8 +142,30 @@ class ClientDriversTest {
     }
 
     @Test
+    void bindsTimesAfterJdbcPreparesOnServer() throws IOException, SQLException {
+        try (Connection connection = openConnection("extended")) {
+            for (int tradeId = 0; tradeId < 10; tradeId++) {
+                assertThat(readColumn(
+                                connection,
+                                1,
+                                "SELECT trade_id FROM prices WHERE trade_time > ? AND trade_time::date > ? AND trade_id = ?",
+                                Timestamp.valueOf("2001-02-03 04:05:06.789"),
+                                Date.valueOf("2001-02-03"),
+                                tradeId))
+                        .containsExactly(Integer.toString(tradeId));
+            }
+        }
+    }
+
+    @Test
+    void infersParametersForPg8000AndAsyncpg() throws IOException, InterruptedException {
+        assertThat(runClient(PYTHON, "parameter_clients.py"))
+                .containsExactly("pg8000 [8, 10]", "asyncpg [8, 10]", "zoned 2001-02-03 05:00:00", "subscribed 7");
+    }
+
+    @Test
     void servesPsycopg() throws IOException, InterruptedException {
-        runScript(System.getenv().getOrDefault("PYTHON", "python3"), "psycopg_client.py");
+        runScript(PYTHON, "psycopg_client.py");
     }
 
     @Test
@@ -147,12 +173,27 @@ class ClientDriversTest {
         runScript("node", "node_client.mjs");
     }
 
+    private static Connection openConnection(String queryMode) throws IOException, SQLException {
+        String url = cluster.readStatus().sql();
+        return SqlConnections.openConnection(url + (url.contains("?") ? "&" : "?") + "preferQueryMode=" + queryMode);
+    }
+
     private static void runScript(String interpreter, String script) throws IOException, InterruptedException {
-        List<String> command = List.of(
-                interpreter, "src/test/clients/" + script, cluster.readStatus().sql(), QUERY);
-        assertThat(cluster.startClient(command).awaitResult().assertSuccess().lines())
+        assertThat(runClient(interpreter, script, QUERY))
                 .containsExactly(
                         "previewed 0 1 3", "subscribed 28", "resumed 36 45", "canceled 57014", "selected 10 15");
+    }
+
+    private static List<String> runClient(String interpreter, String script, String... arguments)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(
+                interpreter, "src/test/clients/" + script, cluster.readStatus().sql()));
+        command.addAll(List.of(arguments));
+        return cluster.startClient(command)
+                .awaitResult()
+                .assertSuccess()
+                .lines()
+                .toList();
     }
 
     private static List<String> runPsql(String command) throws IOException, InterruptedException {

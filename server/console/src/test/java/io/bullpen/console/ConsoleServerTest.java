@@ -19,6 +19,7 @@ import io.bullpen.session.Result;
 import io.bullpen.session.SqlEngine;
 import io.bullpen.session.SqlService;
 import io.bullpen.session.SqlSession;
+import io.bullpen.sql.InferredParameter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -251,6 +252,11 @@ class ConsoleServerTest {
         @Override
         public Duration getStatementTimeout() {
             return Duration.ZERO;
+        }
+
+        @Override
+        public List<InferredParameter> inferParameters(String sql) {
+            return List.of();
         }
 
         @Override

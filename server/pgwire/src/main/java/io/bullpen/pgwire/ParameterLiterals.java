@@ -10,6 +10,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Converts parameter values to SQL literals. A string is quoted, and any other value is parsed and printed again, so a
@@ -17,6 +19,9 @@ import java.time.temporal.ChronoUnit;
  */
 final class ParameterLiterals {
     private static final Instant BINARY_EPOCH = Instant.EPOCH.plus(WireType.EPOCH_MICROS, ChronoUnit.MICROS);
+
+    /** JDBC's setDate appends the client's offset, which does not change the date. */
+    private static final Pattern DATE = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)( [+-][\\d:]+)?");
 
     private ParameterLiterals() {}
 
@@ -31,8 +36,7 @@ final class ParameterLiterals {
                 String number = ValueText.parseValue(text, SqlType.DOUBLE).toString();
                 yield number.contains("E") ? number : number + "E0";
             }
-            case DATE, TIMESTAMP, TIMESTAMPTZ ->
-                "TIMESTAMP '" + ValueText.formatTimestamp(ValueText.parseTimestamp(text)) + "'";
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> convertTime(type, text);
             case TEXT, VARCHAR, BPCHAR, UNKNOWN -> SqlScript.quoteString(text);
         };
     }
@@ -66,8 +70,18 @@ final class ParameterLiterals {
                 switch (type) {
                     case INT8 -> Long.toString(1L << Integer.SIZE);
                     case NUMERIC -> "1.0";
-                    case DATE, TIMESTAMP, TIMESTAMPTZ -> "2000-01-01 00:00:00.000001";
+                    case DATE -> "2000-01-01";
+                    case TIMESTAMP, TIMESTAMPTZ -> "2000-01-01 00:00:00.000001";
                     default -> "1";
                 });
+    }
+
+    private static String convertTime(WireType type, String text) {
+        Matcher date = DATE.matcher(text);
+        boolean isDate = date.matches();
+        long epochNanos = ValueText.parseTimestamp(isDate ? date.group(1) : text);
+        return isDate && type == WireType.DATE
+                ? "DATE '" + ValueText.formatValue(epochNanos, SqlType.DATE) + "'"
+                : "TIMESTAMP '" + ValueText.formatTimestamp(epochNanos) + "'";
     }
 }

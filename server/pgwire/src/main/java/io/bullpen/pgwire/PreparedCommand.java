@@ -3,44 +3,56 @@ package io.bullpen.pgwire;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.TypeKind;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.SqlSession;
+import io.bullpen.sql.InferredParameter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** The result of a Parse message. Binding substitutes literals, so any statement can take parameters. */
 final class PreparedCommand {
     private final SqlSession session;
     private final SqlTemplate template;
-    private final List<WireType> parameterTypes;
+    private final List<Parameter> parameters = new ArrayList<>();
+
+    /** True if the client has received the result columns, and will decode every execution's rows by them. */
+    private boolean described;
 
     PreparedCommand(SqlSession session, String sql, List<WireType> declaredTypes) {
         this.session = session;
         this.template = new SqlTemplate(sql);
-        this.parameterTypes = new ArrayList<>(declaredTypes);
-        int undeclaredCount = Math.max(0, template.getParameterCount() - declaredTypes.size());
-        parameterTypes.addAll(Collections.nCopies(undeclaredCount, WireType.TEXT));
+        List<InferredParameter> inferred = template.getParameterCount() == 0 ? List.of() : session.inferParameters(sql);
+        for (int index = 0; index < Math.max(declaredTypes.size(), inferred.size()); index++) {
+            parameters.add(Parameter.of(
+                    index < declaredTypes.size() ? declaredTypes.get(index) : WireType.UNKNOWN,
+                    index < inferred.size() ? inferred.get(index) : InferredParameter.TEXT));
+        }
     }
 
     List<WireType> getParameterTypes() {
-        return parameterTypes;
+        return parameters.stream().map(Parameter::type).toList();
     }
 
-    /** Returns the result columns, which depend on the types of the parameters and not on their values. */
+    /** Returns the result columns for a Describe message. */
     List<Column> describeColumns() {
-        List<String> samples =
-                parameterTypes.stream().map(ParameterLiterals::createSample).toList();
+        described = true;
+        return deriveColumns();
+    }
+
+    private List<Column> deriveColumns() {
+        List<String> samples = parameters.stream().map(Parameter::sample).toList();
         try {
             return prepareExecution(samples).map(Execution::columns).orElse(List.of());
         } catch (QueryException e) {
             if (samples.isEmpty()) {
                 throw e;
             }
-            // A sample can be invalid where a value is not, as in TIMESTAMP $1. Bind reports any real error.
+            // A sample can be invalid where a value is not, as in a window size. Bind reports any real error.
             return List.of();
         }
     }
@@ -64,32 +76,56 @@ final class PreparedCommand {
     /** Drivers cache the description, so an int8 parameter must stay int8 although the literal 5 is an INT. */
     private List<Column> describeBoundColumns(Execution execution) {
         List<Column> columns = execution.columns();
-        if (columns.isEmpty() || parameterTypes.isEmpty()) {
+        if (columns.isEmpty() || parameters.isEmpty()) {
             return columns;
         }
-        List<Column> describedColumns = describeColumns();
-        return describedColumns.isEmpty() ? columns : describedColumns;
+        List<Column> expected = deriveColumns();
+        return expected.size() != columns.size()
+                ? columns
+                : IntStream.range(0, columns.size())
+                        .mapToObj(index -> reconcileColumn(expected.get(index), columns.get(index)))
+                        .toList();
+    }
+
+    private Column reconcileColumn(Column expected, Column actual) {
+        WireType expectedType = WireType.ofColumn(expected.type());
+        WireType actualType = WireType.ofColumn(actual.type());
+        if (expectedType == actualType) {
+            return actual;
+        }
+        boolean losesDigits = switch (expectedType) {
+            case INT4, INT8 -> actualType == WireType.INT8 || actualType == WireType.NUMERIC;
+            case DATE -> actual.type().kind() == TypeKind.TIMESTAMP;
+            default -> false;
+        };
+        if (losesDigits && described) {
+            throw new QueryException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "the parameter values change column \"%s\" from %s to %s; CAST the parameter to the wider type"
+                            .formatted(actual.name(), expected.type(), actual.type()));
+        }
+        return losesDigits ? actual : expected;
     }
 
     private List<String> readLiterals(FrontendMessage message) {
         FormatCodes formats = FormatCodes.read(message);
         int valueCount = message.readUnsignedShort();
-        if (valueCount != parameterTypes.size()) {
+        if (valueCount != parameters.size()) {
             throw new QueryException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "%d parameter values were bound; the statement requires %d"
-                            .formatted(valueCount, parameterTypes.size()));
+                            .formatted(valueCount, parameters.size()));
         }
         formats.checkValueCount(valueCount);
         List<String> literals = new ArrayList<>();
-        for (WireType type : parameterTypes) {
+        for (Parameter parameter : parameters) {
             byte[] value = message.readValue();
             if (value == null) {
                 literals.add("NULL");
             } else if (formats.isBinary(literals.size())) {
-                literals.add(ParameterLiterals.convertBinary(type, value));
+                literals.add(ParameterLiterals.convertBinary(parameter.type(), value));
             } else {
-                literals.add(ParameterLiterals.convertText(type, FrontendMessage.decodeUtf8(value)));
+                literals.add(ParameterLiterals.convertText(parameter.textType(), FrontendMessage.decodeUtf8(value)));
             }
         }
         return literals;

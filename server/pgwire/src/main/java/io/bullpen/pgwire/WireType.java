@@ -38,7 +38,7 @@ enum WireType {
 
     static WireType ofParameter(int oid) {
         if (oid == UNSPECIFIED_OID) {
-            return TEXT;
+            return UNKNOWN;
         }
         return Arrays.stream(values())
                 .filter(type -> type.oid == oid)

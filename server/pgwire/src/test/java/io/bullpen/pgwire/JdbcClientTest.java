@@ -7,6 +7,7 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -74,6 +77,45 @@ class JdbcClientTest {
                 select.setLong(1, value);
                 assertNextRow(select.executeQuery(), List.of(1 - value));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            SELECT i FROM t WHERE ts > ? AND ? < n AND s = ? LIMIT ?    | timestamp numeric text int8 | 1
+            SELECT i FROM t WHERE i IN (?, ?) OR day BETWEEN ? AND ?    | int4 int4 date date         | 1
+            SELECT ?, ABS(?), d * ?, ROUND(n, ?) FROM t WHERE ?         | text numeric float8 int8 bool | 4
+            SELECT DATE_TRUNC(?, ts), ? - INTERVAL '1' HOUR FROM t      | text timestamp              | 2
+            SELECT ?::timestamptz, CAST(? AS INT), TIMESTAMP ?          | timestamptz int4 text       | 3
+            INSERT INTO t (ts, i) VALUES (?, ?)                         | timestamp int4              | 0
+            UPDATE t SET d = ? WHERE i = ?                              | float8 int4                 | 0
+            DELETE FROM t WHERE n > ?                                   | numeric                     | 0
+            """)
+    void infersParameterTypes(String sql, String expectedTypes, int expectedColumnCount) throws Exception {
+        try (Connection connection = leader.connect("")) {
+            connection
+                    .createStatement()
+                    .execute(
+                            "CREATE TABLE t (i INT PRIMARY KEY, d DOUBLE, n DECIMAL(9, 2), s VARCHAR, ts TIMESTAMP(9), day DATE)");
+            PreparedStatement statement = connection.prepareStatement(sql);
+            ParameterMetaData parameters = statement.getParameterMetaData();
+            StringJoiner types = new StringJoiner(" ");
+            for (int number = 1; number <= parameters.getParameterCount(); number++) {
+                types.add(parameters.getParameterTypeName(number));
+            }
+            assertThat(types).hasToString(expectedTypes);
+            var columns = statement.getMetaData();
+            assertThat(columns == null ? 0 : columns.getColumnCount()).isEqualTo(expectedColumnCount);
+        }
+    }
+
+    @Test
+    void neverTruncatesResultToInferredType() throws Exception {
+        try (Connection connection = leader.connect("stringtype=unspecified")) {
+            PreparedStatement select = connection.prepareStatement("SELECT 3 * ?");
+            assertThat(select.getMetaData().getColumnTypeName(1)).isEqualTo("int4");
+            select.setString(1, "1.5");
+            assertThatThrownBy(select::executeQuery).hasMessageContaining("CAST the parameter");
         }
     }
 

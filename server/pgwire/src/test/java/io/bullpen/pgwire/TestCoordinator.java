@@ -24,6 +24,7 @@ import io.bullpen.session.SqlSession;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
+import io.bullpen.sql.InferredParameter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -132,6 +133,11 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
             @Override
             public Duration getStatementTimeout() {
                 return session.getStatementTimeout();
+            }
+
+            @Override
+            public List<InferredParameter> inferParameters(String sql) {
+                return session.inferParameters(sql);
             }
 
             @Override

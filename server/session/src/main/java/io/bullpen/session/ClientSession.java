@@ -4,6 +4,7 @@ import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
@@ -70,6 +71,11 @@ final class ClientSession implements SqlSession {
         return statements.stream()
                 .<Command>map(statement -> () -> prepareExecution(statement, batcher))
                 .toList();
+    }
+
+    @Override
+    public List<InferredParameter> inferParameters(String sql) {
+        return new StatementParameters(control.getCatalog()).inferParameters(sql);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.bullpen.session;
 
 import io.bullpen.data.Column;
+import io.bullpen.sql.InferredParameter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ public interface SqlSession extends AutoCloseable {
 
     /** Parses statements separated by semicolons. The positions in their errors refer to {@code sql}. */
     List<Command> parseCommands(String sql);
+
+    /** Returns what {@code sql} requires of its parameters, in the order of their numbers. */
+    List<InferredParameter> inferParameters(String sql);
 
     /** Returns true between {@code BEGIN} and {@code COMMIT} or {@code ROLLBACK}. */
     boolean isInTransactionBlock();

@@ -4,6 +4,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.lexer.Intervals;
 import java.util.List;
 import java.util.Locale;
@@ -42,7 +43,9 @@ record Arguments(String function, List<Expression> values) {
     }
 
     Expression getInteger(int index) {
-        Expression number = getNumber(index);
+        Expression value =
+                ParameterInference.resolvePlaceholder(values.get(index), InferredParameter.of(SqlType.BIGINT));
+        Expression number = Coercions.requireNumber(value, describeArgument(index));
         if (!TypeRules.isInteger(number.type())) {
             throw Coercions.createMismatchError(describeArgument(index), "INT or BIGINT", number);
         }
@@ -66,7 +69,7 @@ record Arguments(String function, List<Expression> values) {
     }
 
     String getKeyword(int index, List<String> choices) {
-        String keyword = getConstant(index, SqlType.VARCHAR).toUpperCase(Locale.ROOT);
+        String keyword = getWord(index, choices.getFirst()).toUpperCase(Locale.ROOT);
         if (!choices.contains(keyword)) {
             throw createValueError(index, keyword, "one of " + String.join(", ", choices));
         }
@@ -74,7 +77,7 @@ record Arguments(String function, List<Expression> values) {
     }
 
     long getUnitNanos(int index) {
-        String unit = getConstant(index, SqlType.VARCHAR);
+        String unit = getWord(index, "second");
         Long nanos = Intervals.findUnitNanos(unit);
         if (nanos == null) {
             throw createValueError(index, unit, "a unit from NANOSECOND to WEEK");
@@ -86,6 +89,12 @@ record Arguments(String function, List<Expression> values) {
         return new QueryException(
                 SqlState.INVALID_PARAMETER_VALUE,
                 "%s cannot be '%s'; use %s".formatted(describeArgument(index), actual, expected));
+    }
+
+    /** Returns a constant string, or {@code sample} for a parameter whose type is being inferred. */
+    private String getWord(int index, String sample) {
+        Expression value = ParameterInference.resolvePlaceholder(values.get(index), InferredParameter.ofText(sample));
+        return Literals.requireConstant(value, SqlType.VARCHAR, describeArgument(index));
     }
 
     private String describeArgument(int index) {

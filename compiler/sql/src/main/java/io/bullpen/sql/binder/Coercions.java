@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.sql.InferredParameter;
 import java.util.List;
 
 /** Explicit and implicit conversions. Numbers widen, and a string literal or NULL takes the type of its context. */
@@ -64,7 +65,8 @@ final class Coercions {
     }
 
     static Expression requireNumber(Expression value, String description) {
-        return requireCompatible(value, SqlType.INT, description, "a number");
+        Expression number = ParameterInference.resolvePlaceholder(value, InferredParameter.NUMBER);
+        return requireCompatible(number, SqlType.INT, description, "a number");
     }
 
     static Expression requireTimestamp(Expression value, String description) {
@@ -136,7 +138,7 @@ final class Coercions {
         if (!isUntyped(value)) {
             return value;
         }
-        String text = ((Literal) value).text();
+        String text = ((Literal) ParameterInference.resolvePlaceholder(value, InferredParameter.of(type))).text();
         Literal parsed = text == null ? new Literal(null, type) : Literals.tryParse(text, type);
         if (parsed == null) {
             throw new QueryException(

@@ -6,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
+import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.lexer.Intervals;
 import io.bullpen.sql.lexer.Timestamps;
 import java.math.BigDecimal;
@@ -127,7 +128,8 @@ final class Literals {
 
     /** Returns the text of {@code expression} as a non-null constant of {@code type}. */
     static String requireConstant(Expression expression, SqlType type, String description) {
-        Literal converted = expression instanceof Literal literal ? tryConvert(literal, type) : null;
+        Expression value = ParameterInference.resolvePlaceholder(expression, InferredParameter.of(type));
+        Literal converted = value instanceof Literal literal ? tryConvert(literal, type) : null;
         String text = converted == null ? null : converted.text();
         if (text == null) {
             throw new QueryException(

@@ -1,0 +1,109 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.sql.InferredParameter;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.lexer.CastTarget;
+import io.bullpen.sql.lexer.Token;
+import io.bullpen.sql.lexer.TokenCursor;
+import io.bullpen.sql.lexer.TypeParser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Infers the types of parameters by the rule for string literals, which take the type of their context. The statement
+ * is bound with a unique string for each parameter, and the coercions report the type that they require of it. As in
+ * PostgreSQL, the first such use decides.
+ */
+public final class ParameterInference {
+    private static final ScopedValue<ParameterInference> CURRENT = ScopedValue.newInstance();
+
+    private final Map<Literal, Integer> numbersByPlaceholder = new HashMap<>();
+    private final Map<Integer, InferredParameter> parametersByNumber = new HashMap<>();
+
+    private ParameterInference() {}
+
+    /** Returns an element for each of {@code $1} to {@code $n}. {@code binder} must bind a script without running it. */
+    public static List<InferredParameter> inferParameters(String sql, Consumer<String> binder) {
+        ParameterInference inference = new ParameterInference();
+        int parameterCount = SqlScript.countParameters(sql);
+        try {
+            inference.scanSyntax(new TokenCursor(sql, 0));
+            String boundSql = SqlScript.bindParameters(sql, inference.createLiterals(parameterCount));
+            ScopedValue.where(CURRENT, inference).run(() -> binder.accept(boundSql));
+        } catch (QueryException _) {
+            // The remaining parameters are text. Binding the real values reports the error, at its real position.
+        }
+        return IntStream.rangeClosed(1, parameterCount)
+                .mapToObj(number -> inference.parametersByNumber.getOrDefault(number, InferredParameter.TEXT))
+                .toList();
+    }
+
+    /** If {@code value} stands for a parameter, records {@code requirement} and returns its sample as a string. */
+    static Expression resolvePlaceholder(Expression value, InferredParameter requirement) {
+        if (!CURRENT.isBound() || !(value instanceof Literal literal) || requirement.equals(InferredParameter.TEXT)) {
+            return value;
+        }
+        Integer number = CURRENT.get().numbersByPlaceholder.get(literal);
+        if (number == null) {
+            return value;
+        }
+        CURRENT.get().parametersByNumber.putIfAbsent(number, requirement);
+        return Literals.ofString(requirement.sample());
+    }
+
+    private List<String> createLiterals(int parameterCount) {
+        List<String> literals = new ArrayList<>();
+        for (int number = 1; number <= parameterCount; number++) {
+            // The protocol cannot carry a NUL character in a statement.
+            String placeholder = "\0" + number;
+            numbersByPlaceholder.put(Literals.ofString(placeholder), number);
+            InferredParameter known = parametersByNumber.get(number);
+            literals.add(SqlScript.quoteString(known == null ? placeholder : known.sample()));
+        }
+        return literals;
+    }
+
+    private void scanSyntax(TokenCursor cursor) {
+        while (!cursor.isAtEnd()) {
+            Token token = cursor.readToken();
+            if (token.kind() == Token.Kind.PARAMETER) {
+                parametersByNumber.computeIfAbsent(SqlScript.parseParameterNumber(token), _ -> readStatedType(cursor));
+            }
+        }
+    }
+
+    /** Recognizes a cast, a row count or a typed literal around the cursor's latest token. */
+    private static @Nullable InferredParameter readStatedType(TokenCursor cursor) {
+        Token previous = cursor.peekToken(-2);
+        if (cursor.tryConsume("::") || (cursor.peekToken(-3).matches("cast") && cursor.tryConsume("as"))) {
+            return readCastType(cursor);
+        }
+        if (Stream.of("limit", "offset", "first", "next").anyMatch(previous::matches)) {
+            return InferredParameter.of(SqlType.BIGINT);
+        }
+        return Stream.of("date", "timestamp", "timestamptz", "zone").anyMatch(previous::matches)
+                ? InferredParameter.ofText("2000-01-01")
+                : null;
+    }
+
+    private static InferredParameter readCastType(TokenCursor cursor) {
+        SqlType type = switch (TypeParser.readCastTarget(cursor)) {
+            case CastTarget.Complete(SqlType target) -> target;
+            case CastTarget.BoundedVarchar _ -> SqlType.VARCHAR;
+            case CastTarget.UnconstrainedDecimal _ -> InferredParameter.NUMBER.type();
+        };
+        boolean zoned = cursor.peekToken(-1).matches("timestamptz")
+                || cursor.peekToken(-3).matches("with");
+        return new InferredParameter(type, zoned, InferredParameter.of(type).sample());
+    }
+}

@@ -1,0 +1,92 @@
+package io.bullpen.session;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.table.Table;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.read.CommittedRows;
+import io.bullpen.session.rows.ColumnLists;
+import io.bullpen.sql.InferredParameter;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import io.bullpen.sql.binder.ParameterInference;
+import io.bullpen.sql.binder.QueryTranslator;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the queries and expressions of a statement, only so that the types of its parameters are inferred. */
+final class StatementParameters {
+    private final Catalog catalog;
+
+    StatementParameters(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    List<InferredParameter> inferParameters(String sql) {
+        return ParameterInference.inferParameters(
+                sql,
+                script -> SqlScript.splitStatements(script)
+                        .forEach(text -> bindStatement(StatementParser.parseStatement(text))));
+    }
+
+    private void bindStatement(Statement statement) {
+        switch (statement) {
+            case Statement.Select select -> bindQuery(select.query());
+            case Statement.CreateQuery create -> bindQuery(create.query());
+            case Statement.Explain explain -> bindQuery(explain.query());
+            case Statement.DeclareCursor declare -> bindStatement(declare.source());
+            case Statement.CopyOut copy -> bindStatement(copy.source());
+            case Statement.Subscribe subscribe ->
+                bindFilter(
+                        subscribe.filter(),
+                        subscribe.query(),
+                        CommittedRows.listColumns(CatalogLookup.requireQuery(catalog, subscribe.query())
+                                .query()));
+            case Statement.Insert insert -> {
+                Table table = CatalogLookup.requireTable(catalog, insert.table());
+                insert.rows().forEach(values -> bindAssignments(table, insert.columns(), values));
+            }
+            case Statement.Update update -> {
+                Table table = CatalogLookup.requireTable(catalog, update.table());
+                bindAssignments(
+                        table,
+                        update.assignments().keySet(),
+                        List.copyOf(update.assignments().values()));
+                bindFilter(update.filter(), table.name(), table.columns());
+            }
+            case Statement.Delete delete ->
+                bindFilter(
+                        delete.filter(),
+                        delete.table(),
+                        CatalogLookup.requireTable(catalog, delete.table()).columns());
+            default -> {
+                // In other statements a parameter stands for a string, such as a password.
+            }
+        }
+    }
+
+    private void bindQuery(SqlText query) {
+        var _ = QueryTranslator.translateSelect(query, CommittedRows.listRelations(catalog));
+    }
+
+    private static void bindAssignments(Table table, Collection<String> names, List<SqlText> values) {
+        List<Column> targets = ColumnLists.resolveColumns(table, names);
+        for (int index = 0; index < Math.min(targets.size(), values.size()); index++) {
+            var _ = QueryTranslator.translateExpression(
+                    values.get(index),
+                    table.name(),
+                    table.columns(),
+                    targets.get(index).type());
+        }
+    }
+
+    private static void bindFilter(@Nullable SqlText filter, String relation, List<Column> columns) {
+        if (filter != null) {
+            var _ = QueryTranslator.translateExpression(filter, relation, columns, SqlType.BOOLEAN);
+        }
+    }
+}
