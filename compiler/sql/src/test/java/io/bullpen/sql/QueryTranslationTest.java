@@ -18,6 +18,7 @@ import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.sql.binder.QueryTranslator;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -150,7 +151,8 @@ class QueryTranslationTest {
         BoundedQuery query = QueryTranslator.translateSelect(
                 SqlText.of(
                         "SELECT s.symbol FROM symbols s ORDER BY s.symbol, 1 DESC NULLS FIRST OFFSET 2 ROWS FETCH FIRST 5 ROWS ONLY"),
-                TestQueries.TABLES);
+                TestQueries.TABLES,
+                Instant.EPOCH);
 
         assertThat(query.plan().findStream().name()).isEqualTo("symbols");
         assertThat(query)
@@ -165,7 +167,7 @@ class QueryTranslationTest {
     @ParameterizedTest
     @ValueSource(strings = {"5", "'5'"})
     void acceptsLimitAsClientsBindIt(String limit) {
-        assertThat(QueryTranslator.translateSelect(SqlText.of("SELECT 1 LIMIT " + limit), List.of())
+        assertThat(QueryTranslator.translateSelect(SqlText.of("SELECT 1 LIMIT " + limit), List.of(), Instant.EPOCH)
                         .limit())
                 .isEqualTo(5);
     }

@@ -85,6 +85,15 @@ class ClientDriversTest {
     }
 
     @Test
+    void answersDashboardQuery() throws IOException, InterruptedException {
+        assertThat(runPsql("""
+                SELECT DISTINCT ON (trade_id % 2) trade_id FROM prices
+                WHERE trade_id < 10 AND trade_time > TIMESTAMP WITH TIME ZONE '2001-02-03 04:05:06+07'
+                  AND trade_time::date < now() + INTERVAL '10000 days'
+                ORDER BY trade_id % 2, trade_id DESC""")).containsExactly("8", "9");
+    }
+
+    @Test
     void cancelsPsqlSubscriptionOnInterrupt() throws IOException, InterruptedException {
         ProcessCluster.ClientProcess psql = cluster.startPsql("COPY (SUBSCRIBE prices FROM EARLIEST) TO STDOUT");
         while (psql.process().isAlive() && Files.size(psql.output()) == 0) {

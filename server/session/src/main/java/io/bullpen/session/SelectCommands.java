@@ -50,7 +50,8 @@ final class SelectCommands {
 
     Execution prepareSelect(SqlText sql) {
         Catalog catalog = control.getCatalog();
-        BoundedQuery query = QueryTranslator.translateSelect(sql, CommittedRows.listRelations(catalog));
+        BoundedQuery query =
+                QueryTranslator.translateSelect(sql, CommittedRows.listRelations(catalog), clock.instant());
         return new Execution(query.columns(), () -> new Result.Rows(openRows(catalog, query)));
     }
 

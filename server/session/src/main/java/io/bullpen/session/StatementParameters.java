@@ -14,6 +14,7 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import io.bullpen.sql.binder.ParameterInference;
 import io.bullpen.sql.binder.QueryTranslator;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class StatementParameters {
     }
 
     private void bindQuery(SqlText query) {
-        var _ = QueryTranslator.translateSelect(query, CommittedRows.listRelations(catalog));
+        var _ = QueryTranslator.translateSelect(query, CommittedRows.listRelations(catalog), Instant.EPOCH);
     }
 
     private static void bindAssignments(Table table, Collection<String> names, List<SqlText> values) {

@@ -13,6 +13,7 @@ import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -191,7 +192,9 @@ class ReadStatementsTest extends SessionFixture {
             appendTrade(0, millis);
         }
         var query = QueryTranslator.translateSelect(
-                new SqlText(COUNTS.replace("'1'", "'0.5'"), 0), CommittedRows.listRelations(control.catalog));
+                new SqlText(COUNTS.replace("'1'", "'0.5'"), 0),
+                CommittedRows.listRelations(control.catalog),
+                Instant.EPOCH);
         try (var preview = new QueryPreview(log, control.catalog, query.plan(), 2_000, toNanos(0), notices::add)) {
             assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));
         }

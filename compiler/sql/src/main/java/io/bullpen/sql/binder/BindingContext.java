@@ -11,9 +11,11 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +24,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one query share: its syntax, and the columns of its plan. */
 final class BindingContext {
@@ -31,10 +36,28 @@ final class BindingContext {
     /** Bounds that a window table function exposes, which have no value until GROUP BY replaces them. */
     private final Set<ColumnReference> ungroupedBounds = new HashSet<>();
 
+    private final IdentityHashMap<SqlSelect, DistinctOn> distinctOnClauses = new IdentityHashMap<>();
+    private final @Nullable Instant statementTime;
     private int generatedNameCount;
 
-    BindingContext(QuerySyntax syntax) {
+    BindingContext(QuerySyntax syntax, @Nullable Instant statementTime) {
         this.syntax = syntax;
+        this.statementTime = statementTime;
+    }
+
+    /** Returns null if the result must not depend on the clock. */
+    @Nullable
+    Instant getStatementTime() {
+        return statementTime;
+    }
+
+    /** Returns the DISTINCT ON clause of {@code query}, with the {@code order} that the first call for it passed. */
+    @Nullable
+    DistinctOn resolveDistinctOn(SqlNode query, List<SqlNode> order) {
+        SqlNode body = query instanceof SqlWith with ? with.body : query;
+        return body instanceof SqlSelect select
+                ? distinctOnClauses.computeIfAbsent(select, _ -> DistinctOn.extractClause(select, order))
+                : null;
     }
 
     QueryException createError(SqlNode node, SqlState state, String message) {

@@ -20,10 +20,12 @@ import java.util.Set;
  *
  * <p>It quotes every word that is not one of our keywords, which frees the hundreds that Calcite reserves, such as
  * {@code open} and {@code value}. Type names become quoted identifiers, {@code x::t} becomes a CAST, and an interval
- * becomes a call of {@link #INTERVAL_FUNCTION} on its nanoseconds.
+ * becomes a call of {@link #INTERVAL_FUNCTION} on its nanoseconds. {@code DISTINCT ON (keys)} becomes a first select
+ * item that calls {@link #DISTINCT_ON_FUNCTION}.
  */
 final class DialectRewriter {
     static final String INTERVAL_FUNCTION = "$interval";
+    static final String DISTINCT_ON_FUNCTION = "$distinct_on";
 
     private static final int MAX_NESTING_DEPTH = 100;
     private static final int MAX_NUMBER_LENGTH = 100;
@@ -36,6 +38,7 @@ final class DialectRewriter {
             following, from, full, group, having, ilike, in, inner, intersect, is, join, lateral, left, like, limit,
             natural, not, null, offset, on, or, order, outer, over, preceding, qualify, right, select, table, then,
             true, union, unknown, using, values, when, where, window, with""");
+    private static final Set<String> TIME_TYPES = Set.of("date", "timestamp", "timestamptz");
     private static final Set<String> LITERAL_KEYWORDS = Set.of("false", "null", "true", "unknown");
     private static final Set<String> KEYWORD_PAIRS = splitList("""
             cast (, ceil (, ceiling (, extract (, filter (, floor (, substring (, trim (, unnest (, ( both,
@@ -97,12 +100,15 @@ final class DialectRewriter {
     }
 
     private void normalizeWord(Token previous, Token word) {
+        if (word.matches("timestamp")) {
+            skipTimeZoneClause();
+        }
         Token next = cursor.peekToken();
         boolean precedesString = next.kind() == Token.Kind.STRING;
         boolean precedesNegatedString = next.matches("-") && cursor.peekToken(1).kind() == Token.Kind.STRING;
         if (word.matches("interval") && (precedesString || precedesNegatedString || next.kind() == Token.Kind.NUMBER)) {
             appendOperand('"' + INTERVAL_FUNCTION + "\"(" + Intervals.readInterval(cursor) + ")", word);
-        } else if (precedesString && (word.matches("timestamp") || word.matches("date"))) {
+        } else if (precedesString && TIME_TYPES.contains(word.value())) {
             long nanos = Timestamps.parseTimestamp(cursor.readToken());
             if (word.matches("date") && next.value().contains(":")) {
                 throw cursor.createSyntaxError(next, "a DATE has no time of day; remove it, or write TIMESTAMP");
@@ -110,6 +116,11 @@ final class DialectRewriter {
             SqlType type =
                     word.matches("date") ? SqlType.DATE : SqlType.ofTimestamp(Timestamps.computePrecision(nanos));
             appendOperand("CAST(%s AS \"%s\")".formatted(SqlScript.quoteString(next.value()), type), word);
+        } else if (word.matches("distinct") && previous.matches("select") && cursor.tryConsume("on")) {
+            lines.add(new Line(SqlScript.quoteIdentifier(DISTINCT_ON_FUNCTION), word));
+            cursor.expectTokens("(");
+            normalizeSymbol(
+                    new Token(Token.Kind.WORD, DISTINCT_ON_FUNCTION, word.start(), next.end()), cursor.peekToken(-1));
         } else if (word.matches("as") && isInCall("try_cast")) {
             lines.add(new Line(", " + readTypeName(), word));
         } else if (word.matches("in") && isInCall("position")) {
@@ -125,6 +136,13 @@ final class DialectRewriter {
             if (word.matches("limit") || word.matches("offset") || previous.matches("fetch")) {
                 normalizeRowCount();
             }
+        }
+    }
+
+    /** Every timestamp is an instant, so the clause does not change the value of a literal. */
+    private void skipTimeZoneClause() {
+        if (cursor.peekToken(3).kind() == Token.Kind.STRING && !cursor.tryConsume("with", "time", "zone")) {
+            cursor.tryConsume("without", "time", "zone");
         }
     }
 
@@ -169,6 +187,11 @@ final class DialectRewriter {
             lines.add(operandStart, new Line("CAST(", lines.get(operandStart).token()));
             lines.add(new Line("AS " + readTypeName() + ")", token));
             operandEnd = lines.size();
+            return;
+        }
+        if (token.matches(")") && isInCall(DISTINCT_ON_FUNCTION)) {
+            brackets.pop();
+            lines.add(new Line("),", token));
             return;
         }
         if (token.matches("(") || token.matches("case")) {

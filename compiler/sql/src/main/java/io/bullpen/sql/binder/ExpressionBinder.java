@@ -11,6 +11,7 @@ import io.bullpen.sql.lexer.CastTarget;
 import io.bullpen.sql.lexer.TokenCursor;
 import io.bullpen.sql.lexer.TypeParser;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +69,11 @@ final class ExpressionBinder {
     }
 
     Expression bindExpression(SqlNode node) {
+        Instant statementTime = context.getStatementTime();
+        Literal time = statementTime == null ? null : CurrentTime.tryBind(node, scope, statementTime);
+        if (time != null) {
+            return time;
+        }
         return context.locateErrors(node, () -> {
             depth++;
             ExpressionLimits.requireDepth(depth);

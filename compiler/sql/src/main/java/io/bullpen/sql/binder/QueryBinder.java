@@ -8,6 +8,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlText;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and binds one query or expression. */
 final class QueryBinder {
@@ -23,8 +25,12 @@ final class QueryBinder {
     private final BindingContext context;
 
     QueryBinder(SqlText text) {
+        this(text, null);
+    }
+
+    QueryBinder(SqlText text, @Nullable Instant statementTime) {
         syntax = new QuerySyntax(text);
-        context = new BindingContext(syntax);
+        context = new BindingContext(syntax, statementTime);
     }
 
     LogicalPlan bindStandingQuery(Collection<? extends Table> tables) {
@@ -45,6 +51,7 @@ final class QueryBinder {
             LogicalPlan plan = buildPlan(bindRelation(query, tables));
             return new BoundedQuery(plan, plan.columns(), List.of(), 0, null);
         }
+        var _ = context.resolveDistinctOn(ordered.query, ordered.orderList);
         LogicalPlan visible = buildPlan(bindRelation(ordered.query, tables));
         OrderByBinder orderBinder = new OrderByBinder(context, ordered, visible);
         LogicalPlan plan = orderBinder.selectMissingTerms() ? buildPlan(bindRelation(ordered.query, tables)) : visible;

@@ -8,6 +8,7 @@ import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 
@@ -27,9 +28,10 @@ public final class QueryTranslator {
         return new QueryBinder(query).bindStandingQuery(tables);
     }
 
-    /** Translates a SELECT that runs once, which may read stored rows and have ORDER BY and LIMIT. */
-    public static BoundedQuery translateSelect(SqlText query, Collection<? extends Table> tables) {
-        return new QueryBinder(query).bindBoundedQuery(tables);
+    /** Translates a SELECT that runs once, which may read stored rows, call NOW() and have ORDER BY and LIMIT. */
+    public static BoundedQuery translateSelect(
+            SqlText query, Collection<? extends Table> tables, Instant statementTime) {
+        return new QueryBinder(query, statementTime).bindBoundedQuery(tables);
     }
 
     /** Translates a scalar expression over the {@code columns} of {@code table}, and converts it to {@code type}. */

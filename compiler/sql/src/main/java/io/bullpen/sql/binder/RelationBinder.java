@@ -70,6 +70,11 @@ final class RelationBinder {
             case SqlCall call
             when call.getKind() == SqlKind.COLLECTION_TABLE ->
                 new WindowTableBinder(context, call.operand(0)).bindWindow(source -> bindRelation(source, depth + 1));
+            case SqlOrderBy ordered
+            when ordered.fetch == null
+                    && ordered.offset == null
+                    && context.resolveDistinctOn(ordered.query, ordered.orderList) != null ->
+                bindRelation(ordered.query, depth + 1);
             case SqlOrderBy ordered ->
                 throw context.createUnsupportedError(
                         ordered.orderList.isEmpty()

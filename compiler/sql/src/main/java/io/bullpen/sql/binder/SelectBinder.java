@@ -5,6 +5,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -23,9 +24,11 @@ final class SelectBinder {
     private final Relation input;
     private final ExpressionBinder inputBinder;
     private final @Nullable Grouping grouping;
+    private final @Nullable DistinctOn distinctOn;
 
     SelectBinder(BindingContext context, SqlSelect select, Relation from) {
-        if (select.isDistinct() && !from.isStored()) {
+        distinctOn = context.resolveDistinctOn(select, List.of());
+        if ((select.isDistinct() || distinctOn != null) && !from.isStored()) {
             throw context.createUnsupportedError(
                     select, "SELECT DISTINCT would need unbounded state; use GROUP BY within a window");
         }
@@ -80,11 +83,30 @@ final class SelectBinder {
         NameScope result = bindSelectList(resultBinder);
         Expression having = bindFilter(select.getHaving(), groupBinder);
         Expression qualify = bindFilter(select.getQualify(), resultBinder);
+        UnaryOperator<Relation> firstRows = distinctOn == null
+                ? UnaryOperator.identity()
+                : distinctOn.bindClause(context, term -> bindResultTerm(term, result, resultBinder));
         Relation rows = overBinder
                 .appendNodes(buildGroupedRelation().withFilter(having))
                 .withFilter(qualify)
                 .withScope(result);
-        return select.isDistinct() ? removeDuplicates(rows) : rows;
+        return select.isDistinct() ? removeDuplicates(rows) : firstRows.apply(rows);
+    }
+
+    /** As in ORDER BY, a name means a result column before it means an input column, and an integer is a 1-based index. */
+    private Expression bindResultTerm(SqlNode term, NameScope result, ExpressionBinder binder) {
+        if (term instanceof SqlNumericLiteral) {
+            long ordinal = binder.bindExpression(
+                    term,
+                    value -> Literals.requireInteger(
+                            value, "the column index", 1, result.fields().size()));
+            return result.fields().get((int) ordinal - 1).expression();
+        }
+        List<NameScope.Field> matches =
+                term instanceof SqlIdentifier name && name.isSimple() ? result.findFields(name) : List.of();
+        return matches.isEmpty()
+                ? finishExpression(term, binder.bindExpression(term))
+                : matches.getFirst().expression();
     }
 
     private Relation removeDuplicates(Relation rows) {

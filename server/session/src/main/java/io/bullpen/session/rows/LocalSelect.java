@@ -25,11 +25,12 @@ public final class LocalSelect {
         this.catalog = catalog;
     }
 
-    /** Returns true if the query joins or aggregates, which takes as much memory as a preview. */
+    /** Returns true if the query joins or groups rows, which takes as much memory as a preview. */
     public boolean needsOperators() {
         return query.plan().listNodes().stream()
-                .anyMatch(
-                        node -> node instanceof LogicalNode.LookupJoin || node instanceof LogicalNode.WindowAggregate);
+                .anyMatch(node -> node instanceof LogicalNode.LookupJoin
+                        || node instanceof LogicalNode.WindowAggregate
+                        || node instanceof LogicalNode.WindowTopN);
     }
 
     /** Returns the rows that satisfy {@code predicate}. They may have further values after those of {@code columns}. */
@@ -54,6 +55,8 @@ public final class LocalSelect {
             case LogicalNode.Filter filter ->
                 new Rows(input.columns(), filterRows(input.cursor(), input.columns(), filter.predicate()));
             case LogicalNode.Project project -> projectRows(input, project.columns());
+            case LogicalNode.WindowTopN topN ->
+                new Rows(input.columns(), new FirstRows(topN, input.columns(), input.cursor()));
             default -> {
                 OperatorRows output = new OperatorRows(node, input.columns(), input.cursor(), catalog);
                 yield new Rows(output.getColumns(), output);
