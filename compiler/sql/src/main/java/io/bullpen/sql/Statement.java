@@ -135,6 +135,19 @@ public sealed interface Statement {
     /** Rolls back a transaction block. */
     record Rollback() implements Statement {}
 
+    /** Defines a savepoint, releases it or rolls back to it. */
+    record Savepoint(Action action, String name) implements Statement {
+        /** The three statements that name a savepoint. */
+        public enum Action {
+            DEFINE,
+            RELEASE,
+            ROLLBACK
+        }
+    }
+
+    /** Stops listening for notifications, as a pool requests when it resets a connection. No session ever listens. */
+    record Unlisten() implements Statement {}
+
     /** Opens a cursor over a {@link Select} or a {@link Subscribe}. With {@code hold} it outlives its transaction. */
     record DeclareCursor(String name, Statement source, boolean hold) implements Statement {}
 

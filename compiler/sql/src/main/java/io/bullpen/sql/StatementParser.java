@@ -60,8 +60,14 @@ public final class StatementParser {
                 cursor.expectTokens("transaction");
                 yield readBegin();
             }
-            case "commit", "end" -> readTransactionEnd(new Statement.Commit());
-            case "rollback", "abort" -> readTransactionEnd(new Statement.Rollback());
+            case "commit", "end" -> {
+                skipWords("work", "transaction");
+                yield new Statement.Commit();
+            }
+            case "rollback", "abort" -> readRollback();
+            case "savepoint" -> readSavepoint(Statement.Savepoint.Action.DEFINE);
+            case "release" -> readSavepoint(Statement.Savepoint.Action.RELEASE);
+            case "unlisten" -> readUnlisten();
             case "declare" -> readDeclare();
             case "fetch" -> readFetch();
             case "close" -> new Statement.CloseCursor(readNameOrAll());
@@ -92,9 +98,22 @@ public final class StatementParser {
         return new Statement.Begin(cursor.isAtEnd() ? List.of() : settings.readTransactionModes(true));
     }
 
-    private Statement readTransactionEnd(Statement statement) {
+    private Statement readRollback() {
         skipWords("work", "transaction");
-        return statement;
+        return cursor.tryConsume("to") ? readSavepoint(Statement.Savepoint.Action.ROLLBACK) : new Statement.Rollback();
+    }
+
+    private Statement readSavepoint(Statement.Savepoint.Action action) {
+        cursor.tryConsume("savepoint");
+        return new Statement.Savepoint(
+                action, cursor.readIdentifier("a savepoint name").value());
+    }
+
+    private Statement readUnlisten() {
+        if (!cursor.tryConsume("*")) {
+            cursor.readIdentifier("a channel name or *");
+        }
+        return new Statement.Unlisten();
     }
 
     private Statement readDeclare() {

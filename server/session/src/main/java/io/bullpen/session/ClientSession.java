@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Dispatches the statements of one client. A transaction block exists only because drivers send one implicitly. */
+/** Dispatches the statements of one client. */
 final class ClientSession implements SqlSession {
     private final ClusterControl control;
     private final SessionSettings settings;
@@ -23,8 +23,7 @@ final class ClientSession implements SqlSession {
     private final WriteCommands writes;
     private final Consumer<String> notices;
     private final SessionCursors cursors = new SessionCursors();
-
-    private long changeCountAtBegin;
+    private final TransactionBlock transaction;
 
     ClientSession(
             ClusterControl control,
@@ -39,6 +38,7 @@ final class ClientSession implements SqlSession {
         this.writes = writes;
         this.planning = planning;
         this.notices = notices;
+        this.transaction = new TransactionBlock(settings, cursors, writes::getChangeCount);
     }
 
     @Override
@@ -144,6 +144,8 @@ final class ClientSession implements SqlSession {
                     Statement.SetParameter _,
                     Statement.SetTransaction _,
                     Statement.Begin _,
+                    Statement.Savepoint _,
+                    Statement.Unlisten _,
                     Statement.Commit _,
                     Statement.Rollback _ -> true;
             default -> false;
@@ -174,9 +176,11 @@ final class ClientSession implements SqlSession {
             case Statement.SetParameter set ->
                 prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set));
             case Statement.SetTransaction set -> prepareLocal("SET", () -> settings.setValues(set.modes()));
-            case Statement.Begin begin -> prepareLocal("BEGIN", () -> beginBlock(begin));
-            case Statement.Commit _ -> prepareLocal("COMMIT", this::endBlock);
-            case Statement.Rollback _ -> prepareLocal("ROLLBACK", this::rollBackBlock);
+            case Statement.Begin begin -> prepareLocal("BEGIN", () -> transaction.beginBlock(begin));
+            case Statement.Commit _ -> prepareLocal("COMMIT", transaction::endBlock);
+            case Statement.Rollback _ -> prepareLocal("ROLLBACK", transaction::rollBackBlock);
+            case Statement.Savepoint savepoint -> Execution.withoutRows(() -> transaction.executeSavepoint(savepoint));
+            case Statement.Unlisten _ -> Execution.withoutRows(() -> new Result.Completion("UNLISTEN"));
             case Statement.Deallocate deallocate ->
                 Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
             case Statement.Subscribe subscribe -> reads.prepareSubscribe(subscribe);
@@ -197,30 +201,6 @@ final class ClientSession implements SqlSession {
             case QUERY -> Execution.withoutRows(() -> writes.dropQuery(drop));
             case USER -> Execution.withoutRows(() -> writes.dropUser(drop));
         };
-    }
-
-    private void beginBlock(Statement.Begin begin) {
-        settings.checkValues(begin.modes());
-        if (!isInTransactionBlock()) {
-            changeCountAtBegin = writes.getChangeCount();
-        }
-        settings.beginBlock();
-        begin.modes().forEach(settings::setValue);
-    }
-
-    private void rollBackBlock() {
-        boolean changed = isInTransactionBlock() && writes.getChangeCount() > changeCountAtBegin;
-        endBlock();
-        if (changed) {
-            throw new QueryException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "ROLLBACK cannot undo the changes since BEGIN: each statement took effect when it ran; reverse them with other statements");
-        }
-    }
-
-    private void endBlock() {
-        cursors.endTransaction();
-        settings.endBlock();
     }
 
     private static Execution prepareLocal(String tag, Runnable effect) {

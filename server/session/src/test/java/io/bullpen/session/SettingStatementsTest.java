@@ -73,4 +73,14 @@ class SettingStatementsTest extends SessionFixture {
         execute("DROP TABLE IF EXISTS a; SET client_min_messages = warning; DROP TABLE IF EXISTS b");
         assertThat(notices).hasSize(1);
     }
+
+    @Test
+    void rollsBackToSavepointOnlyWithoutLaterChanges() throws InterruptedException {
+        assertFails("SAVEPOINT a", SqlState.NO_ACTIVE_SQL_TRANSACTION, "run BEGIN first");
+        execute("BEGIN; SAVEPOINT a; CREATE TABLE lots (lot INT PRIMARY KEY); SAVEPOINT b; SAVEPOINT c; ROLLBACK TO b");
+        assertFails("RELEASE c", SqlState.INVALID_SAVEPOINT_SPECIFICATION, "does not exist");
+        execute("RELEASE SAVEPOINT b; UNLISTEN *");
+        assertFails("ROLLBACK TO SAVEPOINT a", SqlState.FEATURE_NOT_SUPPORTED, "changes since SAVEPOINT a");
+        assertFails("COMMIT; BEGIN; RELEASE a", SqlState.INVALID_SAVEPOINT_SPECIFICATION, "does not exist");
+    }
 }

@@ -1,0 +1,107 @@
+package io.bullpen.session;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * The transaction statements of a session, which exist because drivers send them implicitly. A change takes effect when
+ * it runs, so a rollback fails if it would have to undo one.
+ */
+final class TransactionBlock {
+    private static final int MAX_SAVEPOINTS = 10_000;
+    private static final int MAX_NAME_LENGTH = 128;
+
+    private record Savepoint(String name, long changeCount) {}
+
+    private final SessionSettings settings;
+    private final SessionCursors cursors;
+    private final LongSupplier changeCounter;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private long changeCountAtBegin;
+
+    TransactionBlock(SessionSettings settings, SessionCursors cursors, LongSupplier changeCounter) {
+        this.settings = settings;
+        this.cursors = cursors;
+        this.changeCounter = changeCounter;
+    }
+
+    void beginBlock(Statement.Begin begin) {
+        settings.checkValues(begin.modes());
+        if (!settings.isInTransactionBlock()) {
+            changeCountAtBegin = changeCounter.getAsLong();
+        }
+        settings.beginBlock();
+        begin.modes().forEach(settings::setValue);
+    }
+
+    void endBlock() {
+        savepoints.clear();
+        cursors.endTransaction();
+        settings.endBlock();
+    }
+
+    void rollBackBlock() {
+        boolean wasOpen = settings.isInTransactionBlock();
+        endBlock();
+        if (wasOpen) {
+            requireNoChanges(changeCountAtBegin, "BEGIN");
+        }
+    }
+
+    Result executeSavepoint(Statement.Savepoint statement) {
+        if (!settings.isInTransactionBlock()) {
+            throw new QueryException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION,
+                    "savepoints exist only in a transaction block; run BEGIN first");
+        }
+        String tag = switch (statement.action()) {
+            case DEFINE -> {
+                addSavepoint(statement.name());
+                yield "SAVEPOINT";
+            }
+            case RELEASE -> {
+                releaseLaterSavepoints(statement.name());
+                savepoints.removeLast();
+                yield "RELEASE";
+            }
+            case ROLLBACK -> {
+                releaseLaterSavepoints(statement.name());
+                requireNoChanges(savepoints.getLast().changeCount(), "SAVEPOINT " + statement.name());
+                yield "ROLLBACK";
+            }
+        };
+        return new Result.Completion(tag);
+    }
+
+    private void addSavepoint(String name) {
+        if (savepoints.size() >= MAX_SAVEPOINTS || name.length() > MAX_NAME_LENGTH) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a transaction block can have %d savepoints, with names of up to %d characters"
+                            .formatted(MAX_SAVEPOINTS, MAX_NAME_LENGTH));
+        }
+        savepoints.add(new Savepoint(name, changeCounter.getAsLong()));
+    }
+
+    private void releaseLaterSavepoints(String name) {
+        int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+        if (index < 0) {
+            throw new QueryException(
+                    SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+        }
+        savepoints.subList(index + 1, savepoints.size()).clear();
+    }
+
+    private void requireNoChanges(long expectedChangeCount, String startStatement) {
+        if (changeCounter.getAsLong() > expectedChangeCount) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "ROLLBACK cannot undo the changes since %s: each statement took effect when it ran; reverse them with other statements"
+                            .formatted(startStatement));
+        }
+    }
+}
