@@ -65,6 +65,27 @@ candidate is the redesign alone, which landed as 90c1fff3.
 
 Checkpoints keep their format, and so their size.
 
+The second comparison has only the `OVER` queries of each mix, with `--warm-up-seconds 4 --seconds 3 --no-split-keys` and eight
+workloads at once. The later commit also has faster exchanges and codecs. Its state is larger because short lanes now double.
+
+| workload | 90c1fff3: median (worst) | 7d4acd25 | state, MB |
+| --- | --- | --- | --- |
+| mix 1 | 2,974 (2,986) | 2,414 (2,457) | 185 -> 217 |
+| mix 2 | 3,083 (3,204) | 2,406 (2,502) | 383 -> 460 |
+| mix 3 | 4,932 (5,036) | 3,642 (3,995) | 1,230 -> 1,393 |
+| mix 4 | 4,062 (4,168) | 3,035 (3,196) | 661 -> 767 |
+| mix 5 | 2,234 (2,524) | 2,204 (**2,887**) | 109 -> 131 |
+| mix 6 | 3,877 (4,038) | 2,937 (3,104) | 382 -> 439 |
+| payments, all queries | 2,027 (2,221) | 1,652 (1,750) | 280 -> 310 |
+| `standard.sql`, all queries | 1,136 (1,229) | 978 (**1,285**) | 231 -> 244 |
+
+In profiles of mixes 1, 3, 4 and 5, `OVER` has 45% to 63% of these figures. That suggests **1,100 to 2,300 ns per event**. The
+rest is exchanges, filters and the encoding of results.
+
+One task with an eighth of the keys and events of mix 3 had 653 MB of state after 20 s, and its longest checkpoint took 547 ms
+on the loaded machine described below. Rings of rare keys fill for many minutes. I calculate about 10 GB in all after ten, and
+about 17 GB if prices take 8 bytes. No run was that long.
+
 ## Each later change
 
 The parts of the redesign were not timed separately. The later changes were profiled on an 8-core machine with load averages
@@ -81,6 +102,9 @@ with an eighth of the keys.
 With 20 start times, `standard.sql` had 1.18 while each call tested each run for hidden rows, and 0.87 once each start counted
 them in one pass (d8cbaf9e). 8f81eaf has 0.83. Finding short runs by row instead of by bit counts, in the same commit, took mix 3
 from 1.84 to 1.70 together with a cheaper expansion of ranges.
+
+Finding the starts of `RANGE` frames without a branch (7d4acd25) took that search from 12% to about 6% of `OVER` in mix 5, whose
+times have nanoseconds. It has 8% in mix 1, where milliseconds had made the branch predictable, so it probably loses there.
 
 Three changes were not measured: rounding the variance of decimals with a fused multiply-add in place of `BigDecimal`, copying
 adjacent rings together, and one array in place of two queues for wide `MIN` and `MAX`, which had 11% of `OVER` in payments.
