@@ -60,6 +60,7 @@ public final class PromiseAudit {
                 checkReferenceEquality(),
                 checkSideOutputs(),
                 checkLatency(ignoreLatency),
+                checkSuspensions(),
                 checkStatements());
     }
 
@@ -187,6 +188,17 @@ public final class PromiseAudit {
                         ? List.of()
                         : List.of(
                                 "the limit is %d ms; see timeline.txt".formatted(ResultTimeline.LATENCY_LIMIT_MILLIS)));
+    }
+
+    /** The reference ends a query where the catalog does, so a failed or suspended query passes the other checks. */
+    private Finding checkSuspensions() {
+        return new Finding(
+                "5 recovery",
+                "no query has failed or is suspended",
+                run.catalogHistory().catalog().queries().values().stream()
+                        .filter(entry -> entry.suspension() != null)
+                        .map(entry -> entry.query().name() + ": " + entry.suspension())
+                        .toList());
     }
 
     private Finding checkStatements() {

@@ -3,6 +3,7 @@ package io.bullpen.faults.simulation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.Simulator;
 import java.util.HashSet;
@@ -49,6 +50,15 @@ final class ResultTopicFaults {
         for (int delayMillis : List.of(durationMillis, durationMillis + MAX_FAULT_MILLIS)) {
             simulator.schedule(
                     delayMillis, () -> client.resumeQuery(entry.query().name()));
+        }
+    }
+
+    /** The verifier accepts the output of a failed query, so it would not notice an exception in an operator. */
+    void checkFailureCauses(Catalog catalog) {
+        for (QueryFailure failure : catalog.failures()) {
+            if (!affectedTopics.contains(failure.topic()) || !failure.reason().contains(failure.topic())) {
+                throw new AssertionError("the query of %s failed: %s".formatted(failure.topic(), failure.reason()));
+            }
         }
     }
 

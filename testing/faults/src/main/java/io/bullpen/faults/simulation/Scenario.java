@@ -88,7 +88,7 @@ public final class Scenario {
         feed = new SimulatedFeed(simulator, cluster.getLog());
         client = new SimulatedClient(simulator, cluster);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
-        maintenance = new CatalogMaintenance(simulator, cluster, this::recordFeatures);
+        maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);
     }
 
     /** Throws an {@link AssertionError} that names {@code seed} if a promise is broken. */
@@ -172,7 +172,8 @@ public final class Scenario {
         cluster.listNodes().forEach(cluster::restartNode);
     }
 
-    private void recordFeatures(Catalog catalog) {
+    private void inspectCatalog(Catalog catalog) {
+        topicFaults.checkFailureCauses(catalog);
         Arrays.stream(Feature.values())
                 .filter(feature -> feature.occursIn(catalog, cluster.getLog()))
                 .forEach(feature -> reachedFeatures.put(feature, 1L));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,17 @@ class PromiseAuditTest extends ClusterFixture {
                 "CREATE QUERY lost", startMillis, history -> history.hasCurrentQuery("lost")));
 
         assertThat(listFailedChecks(RESULTS, _ -> {})).containsExactly("acknowledged statements");
+    }
+
+    @Test
+    void detectsSuspendedQuery() {
+        QueryEntry entry = getCatalog().queries().firstEntry().getValue();
+        long endNanos = TimeUnit.MILLISECONDS.toNanos(endMillis + 1000);
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> List.of(entry.withEnd(endNanos, "an operator failed"))));
+
+        assertThat(listFailedChecks(RESULTS, _ -> {})).containsExactly("5 recovery");
     }
 
     /** Applies {@code change} to partition 0 of {@code changedTopic}, and audits the result. */
