@@ -11,11 +11,13 @@ import java.util.Arrays;
 public final class StringDictionary {
     private static final long BYTES_PER_ENTRY = 16;
     private static final int FULL_BYTE_COUNT = 32 << 20;
+    private static final long LONG_STRING_BYTES = 192;
+    private static final int FULL_LONG_STRING_BYTES = 1 << 19;
 
     /** A few frequent strings must not collide, because each collision is a mispredicted branch for many rows. */
     private static final int MIN_SLOT_COUNT = 512;
 
-    private final ByteWriter bytes = new ByteWriter();
+    private ByteWriter bytes = new ByteWriter();
     private int[] offsets = new int[9];
     private long[] hashes = new long[8];
     /** Open-addressed table of code + 1, in which 0 is an empty slot. */
@@ -104,6 +106,15 @@ public final class StringDictionary {
         return size++;
     }
 
+    /** Frees the entries of a dictionary whose codes are no longer used. Idle vectors and caches may still refer to it. */
+    public void discardEntries() {
+        bytes = new ByteWriter();
+        offsets = new int[9];
+        hashes = new long[8];
+        slots = new int[MIN_SLOT_COUNT];
+        size = 0;
+    }
+
     public int size() {
         return size;
     }
@@ -113,12 +124,23 @@ public final class StringDictionary {
     }
 
     public boolean isFull() {
-        return exceeds(FULL_BYTE_COUNT);
+        return exceeds(FULL_BYTE_COUNT) || hasEnoughLongStrings(size, bytes.getLength());
+    }
+
+    /** Returns true if a cache of {@code count} strings should start again. Long strings rarely repeat, so it keeps few. */
+    public static boolean hasEnoughLongStrings(int count, long byteCount) {
+        return byteCount >= FULL_LONG_STRING_BYTES && byteCount >= count * LONG_STRING_BYTES;
     }
 
     /** Returns true if the strings, or the arrays with an element per entry, have reached about {@code byteCount}. */
     public boolean exceeds(long byteCount) {
         return Math.max(size * BYTES_PER_ENTRY, bytes.getLength()) >= byteCount;
+    }
+
+    public long getRetainedBytes() {
+        return getBytes().length
+                + ((long) offsets.length + slots.length) * Integer.BYTES
+                + (long) hashes.length * Long.BYTES;
     }
 
     /** Returns the array that holds all entries, followed by at least 8 readable bytes. Adding an entry may replace it. */

@@ -77,19 +77,6 @@ public final class VectorRows {
         }
     }
 
-    /** Resets a vector that owns its dictionary, and replaces the dictionary if it is full. */
-    public static void resetResult(Vector result, int capacity) {
-        result.reset(capacity);
-        if (hasFullDictionary(result)) {
-            result.setDictionary(new StringDictionary());
-        }
-    }
-
-    public static boolean hasFullDictionary(Vector vector) {
-        return vector.getType().kind() == TypeKind.VARCHAR
-                && vector.getDictionary().isFull();
-    }
-
     public static double getDouble(Vector vector, int row) {
         return Double.longBitsToDouble(vector.getWords()[row]);
     }

@@ -2,6 +2,7 @@ package io.bullpen.exchange;
 
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.session.rows.OrderedRows;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -68,7 +69,9 @@ final class KeySorter implements RowOrder {
 
     private void internKeys(int rowCount) {
         keyDecoders.forEach(ColumnDecoder::decodeRows);
-        if (keyTable.size() > MAX_RETAINED_KEYS || keyTable.getRetainedBytes() > MAX_RETAINED_KEY_BYTES) {
+        if (keyTable.size() > MAX_RETAINED_KEYS
+                || keyTable.getRetainedBytes() > MAX_RETAINED_KEY_BYTES
+                || keyTable.hasFullDictionary()) {
             keyTable.clear();
         }
         keyIds = IntArrays.grow(keyIds, rowCount, 0);

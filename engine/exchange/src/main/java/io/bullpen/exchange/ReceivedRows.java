@@ -48,7 +48,8 @@ final class ReceivedRows {
 
     long getRetainedBytes() {
         return decodersByColumn.values().stream()
-                .mapToLong(decoder -> (long) decoder.getRows().getWords().length * Long.BYTES)
+                .mapToLong(decoder -> (long) decoder.getRows().getWords().length * Long.BYTES
+                        + decoder.getRows().getDictionary().getRetainedBytes())
                 .sum();
     }
 

@@ -92,7 +92,9 @@ final class StringEncoder {
     /** Writes the range {@code [start, end)} of the gathered rows, after those of its strings that are new to {@code task}. */
     void writeStrings(int task, byte @Nullable [] marks, int start, int end, ByteWriter target) {
         Channel channel = channelsByReceiver.get(task);
-        if (channel == null || channel.knownBytes > maxChannelBytes) {
+        if (channel == null
+                || channel.knownBytes > maxChannelBytes
+                || StringDictionary.hasEnoughLongStrings(channel.codes.size(), channel.knownBytes)) {
             channel = new Channel(++lastChannelId, sharedCache == null ? new CodeCache() : sharedCache);
             channelsByReceiver.put(task, channel);
         }

@@ -18,6 +18,20 @@ public final class BufferPool {
     private final Map<SqlType, Deque<Vector>> freeVectorsByType = new HashMap<>();
     private final Map<Class<?>, Deque<?>> freeBuffersByClass = new HashMap<>();
 
+    private final StringResults stringResults;
+
+    public BufferPool() {
+        this(new StringResults());
+    }
+
+    public BufferPool(StringResults stringResults) {
+        this.stringResults = stringResults;
+    }
+
+    public StringResults getStringResults() {
+        return stringResults;
+    }
+
     public Borrower createBorrower() {
         return new Borrower();
     }

@@ -19,4 +19,14 @@ public interface Operator extends BatchConsumer, StepListener {
     default long getOwnedBytes() {
         return getRetainedBytes();
     }
+
+    /** Returns the bytes that growth or a snapshot may copy, beyond {@link #getOwnedBytes}. It must be as quick. */
+    default long getExtraPeakBytes() {
+        return 0;
+    }
+
+    /** Returns about the most bytes that one key has in a snapshot, or 0 if they are written without intermediate copies. */
+    default long getLargestKeyBytes() {
+        return 0;
+    }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 /** One user of a {@link StageLink}. Its sending side may be steps ahead of its receiving side. */
 @FunctionalInterface
 public interface StageChannel {
-    /** Sends what is still buffered when the sending stage has finished a step. */
+    /** Sends what is still buffered. It is called at least when the sending stage has finished a step. */
     default void flush() {}
 
     /** Processes the frames of a step that has any. They are ordered by sender, and then as they were sent. */

@@ -20,8 +20,12 @@ record ProcessCluster(Path directory) {
     private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(5);
 
     void startNodes(int workerCount) {
-        runCommand("cluster start --workers %d --threads 1 --worker-heap 512m --no-sync --base-port %d"
-                .formatted(workerCount, findBasePort()));
+        startNodes(workerCount, 512);
+    }
+
+    void startNodes(int workerCount, int heapMebibytes) {
+        runCommand("cluster start --workers %d --threads 1 --worker-heap %dm --no-sync --base-port %d"
+                .formatted(workerCount, heapMebibytes, findBasePort()));
     }
 
     void killNodes() throws IOException, InterruptedException {

@@ -13,8 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,9 +116,9 @@ final class ColdKeys {
 
     /**
      * Moves the keys of the first {@code rowCount} rows to {@code target}, one page at a time. Before that, it passes an
-     * estimate of their memory to {@code reserver}.
+     * estimate of each key's memory to {@code reserver}.
      */
-    void loadKeys(Vector[] keys, int rowCount, LongConsumer reserver, PageConsumer target) {
+    void loadKeys(Vector[] keys, int rowCount, Consumer<LongSummaryStatistics> reserver, PageConsumer target) {
         long[] hashes = new long[rowCount];
         Hashing.hashRows(keys, rowCount, hashes);
         LongArrayList requests = new LongArrayList();
@@ -133,7 +134,7 @@ final class ColdKeys {
         reserver.accept(Arrays.stream(sorted)
                 .mapToObj(request -> getPage(ColdKeyIndex.getHigh(request)))
                 .mapToLong(page -> page.getResidentBytes() / page.getKeyCount())
-                .sum());
+                .summaryStatistics());
         for (int start = 0, end = 0; start < sorted.length; start = end) {
             int number = ColdKeyIndex.getHigh(sorted[start]);
             while (end < sorted.length && ColdKeyIndex.getHigh(sorted[end]) == number) {

@@ -43,9 +43,13 @@ final class ExchangeGroup implements StageLink {
         };
     }
 
+    void flushChannels() {
+        channels.forEach(StageChannel::flush);
+    }
+
     /** Ends a step, and returns its messages by receiver. */
     List<ByteSlice> takeMessages() {
-        channels.forEach(StageChannel::flush);
+        flushChannels();
         List<ByteSlice> messages = new ArrayList<>(Collections.nCopies(buffers.size(), ByteSlice.EMPTY));
         receivers.stream().forEach(receiver -> {
             StepBuffer buffer = buffers.get(receiver);

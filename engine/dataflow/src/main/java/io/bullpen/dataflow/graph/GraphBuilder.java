@@ -50,6 +50,7 @@ final class GraphBuilder {
     private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
     private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<>();
     private final Map<Object, RowChannel> channelsByKey = new HashMap<>();
+    private final Map<Object, List<Integer>> queryIdsByChannel = new HashMap<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
     private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
@@ -75,7 +76,7 @@ final class GraphBuilder {
             int taskCount,
             PageStore pages,
             @Nullable GraphParts previous) {
-        memory = new GraphMemory(pages);
+
         outputs = new OutputCollector(pages);
         this.plan = plan;
         this.referenceRows = referenceRows;
@@ -83,6 +84,7 @@ final class GraphBuilder {
         this.taskCount = taskCount;
         this.previous = previous;
         stages = new StageList(taskCount);
+        memory = new GraphMemory(pages, stages::flushExchanges);
         // A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
         BufferPool pool = previous == null
                 ? new BufferPool()
@@ -92,6 +94,7 @@ final class GraphBuilder {
     }
 
     GraphParts buildGraph() {
+        scan.getOutput().getScope().getPool().getStringResults().setMaxBytes(memory.getWorkingSetBytes());
         plan.nodes().reversed().forEach(this::collectErrorOutputs);
         plan.nodes().reversed().forEach(this::collectOverInput);
         outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());
@@ -104,6 +107,7 @@ final class GraphBuilder {
                     .forEach(StatefulNode::discardState);
         }
         statefulNodes.values().forEach(StatefulNode::migrateState);
+        memory.finishMigration();
         previous = null;
         return new GraphParts(
                 taskIndex,
@@ -164,10 +168,14 @@ final class GraphBuilder {
     }
 
     private void addGuardedNode(PhysicalNode node) {
-        var guard = new OperatorGuard(
-                getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList());
+        OperatorGuard guard = createGuard(node);
         stages.setGuard(guard);
         guard.runAction(() -> addNode(node, guard));
+    }
+
+    private OperatorGuard createGuard(PhysicalNode node) {
+        return new OperatorGuard(
+                getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList());
     }
 
     private void addNode(PhysicalNode node, OperatorGuard guard) {
@@ -263,7 +271,10 @@ final class GraphBuilder {
                         stages.getStage(input.getStageIndex()),
                         memory);
             case PhysicalOperator.Exchange exchange ->
-                new ExchangeOperator(exchange, shareChannel(exchange, input), downstream);
+                new ExchangeOperator(
+                        exchange,
+                        shareChannel(exchange, input, createGuard(node).queryIds()),
+                        downstream);
             case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " cannot be an inner node of a plan");
@@ -314,13 +325,19 @@ final class GraphBuilder {
         return stateful;
     }
 
-    private RowChannel shareChannel(PhysicalOperator.Exchange exchange, NodeOutput input) {
+    private RowChannel shareChannel(PhysicalOperator.Exchange exchange, NodeOutput input, List<Integer> queryIds) {
+        var key = exchange.createChannelKey(input);
+        List<Integer> channelQueryIds = queryIdsByChannel.computeIfAbsent(key, _ -> new ArrayList<>());
+        channelQueryIds.addAll(queryIds);
         return channelsByKey.computeIfAbsent(
-                exchange.createChannelKey(input),
+                key,
                 _ -> new RowChannel(
                         exchange.routing(),
                         input.getScope(),
-                        stages.getLink(input.getStageIndex()),
+                        new BoundedLink(
+                                stages.getStage(input.getStageIndex()),
+                                new OperatorGuard(channelQueryIds),
+                                memory.getWorkerLimitBytes()),
                         taskIndex,
                         taskCount));
     }

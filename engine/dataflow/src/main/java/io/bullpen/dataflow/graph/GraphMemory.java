@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GraphMemory {
     /** An array that grows, or a buffer that takes a snapshot, needs twice the operator's memory beside the operator. */
-    static final int PEAK_FACTOR = 2;
+    private static final int PEAK_FACTOR = 2;
 
     /** Partial aggregates pass the exchanges all at once, so they may use only this fraction of a thread's share. */
     private static final int PANE_DIVISOR = 4;
@@ -25,13 +25,19 @@ final class GraphMemory {
     /** This fraction of a thread's share stays resident even if the account is overdrawn, so that evictions stay rare. */
     private static final int WORKING_SET_DIVISOR = 8;
 
+    /** One key, which cannot be divided, may store this fraction of the worker's account. */
+    private static final int KEY_DIVISOR = 12;
+
     /** A requirement below this does not stop a query, however small the account. */
     private static final long MIN_HARD_LIMIT_BYTES = 8 << 20;
+
+    private static final long MIN_WORKER_LIMIT_BYTES = 4 * MIN_HARD_LIMIT_BYTES;
 
     /** Key tables are measured in this unit, so that an empty one costs nothing. */
     private static final long TABLE_UNIT_BYTES = 1 << 10;
 
     private final PageStore pages;
+    private final Runnable exchangeFlusher;
     private final MemoryAccount.Reservation reservation;
     private final List<Charge> charges = new ArrayList<>();
     private final Map<SharedKeyTable, TableCharge> tableCharges = new HashMap<>();
@@ -42,9 +48,12 @@ final class GraphMemory {
     private long evictableBytes;
     private long paneBytes;
     private int paneCount;
+    private boolean migrated;
     private long largestLoadBytes;
 
-    GraphMemory(PageStore pages) {
+    /** {@code exchangeFlusher} encodes the rows that the exchanges of the graph have buffered. */
+    GraphMemory(PageStore pages, Runnable exchangeFlusher) {
+        this.exchangeFlusher = exchangeFlusher;
         this.pages = pages;
         reservation = pages.getReservation();
     }
@@ -60,6 +69,10 @@ final class GraphMemory {
     /** Returns the most memory that a query may need at one time, which no eviction can reduce. */
     long getHardLimitBytes() {
         return Math.max(MIN_HARD_LIMIT_BYTES, reservation.getThreadShareBytes());
+    }
+
+    long getWorkerLimitBytes() {
+        return Math.max(MIN_WORKER_LIMIT_BYTES, reservation.getLimitBytes());
     }
 
     /** Returns true if one operator can grow by {@code byteCount} without causing an eviction soon. */
@@ -87,26 +100,31 @@ final class GraphMemory {
     }
 
     /**
-     * Makes room for {@code byteCount} bytes of evicted keys that an operator needs together.
+     * Makes room for {@code byteCount} bytes of evicted keys that an operator needs together, of which the largest has {@code keyBytes}.
      *
      * @throws QueryException if they exceed the hard limit
      */
-    void reserveLoad(long byteCount) {
-        if (byteCount > getHardLimitBytes()) {
+    void reserveLoad(long byteCount, long keyBytes) {
+        if (byteCount - keyBytes > getHardLimitBytes() || (PEAK_FACTOR + 1) * keyBytes > getWorkerLimitBytes()) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the keys of one step have about %d bytes of state, and a task may load %d bytes; add workers or heap"
-                            .formatted(byteCount, getHardLimitBytes()));
+                    "the keys of one step have about %d bytes of state, %d of them in one key, which is more than a task can load; add workers or heap"
+                            .formatted(byteCount, keyBytes));
         }
-        largestLoadBytes = Math.max(largestLoadBytes, byteCount);
+        largestLoadBytes = Math.max(largestLoadBytes, byteCount - keyBytes);
         makeRoomFor(byteCount);
     }
 
-    /** Returns the largest argument of {@link #reserveLoad} since the previous call. */
+    /** Returns the largest load since the previous call, without its largest key. */
     long takeLargestLoadBytes() {
         long byteCount = largestLoadBytes;
         largestLoadBytes = 0;
         return byteCount;
+    }
+
+    /** Notes that no operator of the previous graph uses the key tables any longer. */
+    void finishMigration() {
+        migrated = true;
     }
 
     /** Releases the reservation, because another graph takes over. */
@@ -138,7 +156,8 @@ final class GraphMemory {
     }
 
     private void updateReservation() {
-        long requiredBytes = operatorBytes + bufferBytes + PEAK_FACTOR * largestBytes;
+        long requiredBytes = operatorBytes + bufferBytes;
+        reservation.setPeakBytes(PEAK_FACTOR * largestBytes);
         reservation.addBytes(requiredBytes - reservedBytes);
         reservedBytes = requiredBytes;
     }
@@ -147,11 +166,21 @@ final class GraphMemory {
     private final class TableCharge {
         private final SharedKeyTable table;
         private @Nullable TableCharge successor;
+        private boolean queued;
         private int userCount;
         private long byteCount;
 
         TableCharge(SharedKeyTable table) {
             this.table = table;
+        }
+
+        /** The consumers of an operator keep its last batch, and with it all strings of its table, unless those are discarded. */
+        void clearTable() {
+            if (!queued && migrated) {
+                exchangeFlusher.run();
+                table.discardStrings();
+            }
+            table.clear();
         }
 
         void measureTable() {
@@ -166,6 +195,8 @@ final class GraphMemory {
         private final ManagedOperator<?> operator;
         private TableCharge keys;
         private long ownedBytes;
+        private long extraPeakBytes;
+        private boolean queued;
 
         /** What the instance kept when its memory was last freed. */
         private long floorBytes;
@@ -183,6 +214,28 @@ final class GraphMemory {
             return ownedBytes + keys.byteCount / keys.userCount;
         }
 
+        /** Returns what the instance may copy when it grows or writes a snapshot. */
+        long getCopiedBytes() {
+            return ownedBytes + keys.byteCount + extraPeakBytes;
+        }
+
+        /** Throws a {@link QueryException} if one key has become too large to be evicted or stored. */
+        void checkLargestKey() {
+            long maxBytes = getWorkerLimitBytes() / KEY_DIVISOR;
+            if (operator.getInstance().getLargestKeyBytes() > maxBytes) {
+                throw new QueryException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the distinct values of one key have more than %d bytes; add heap, or group by more columns"
+                                .formatted(maxBytes));
+            }
+        }
+
+        /** Notes that the operator's rows wait for a later stage, and need the strings of their keys until then. */
+        void markQueued() {
+            queued = true;
+            keys.queued = true;
+        }
+
         long getFloorBytes() {
             return floorBytes;
         }
@@ -196,22 +249,24 @@ final class GraphMemory {
             }
         }
 
-        /** Returns true if the panes of the task exceed their share, and this one is not below their mean. */
+        /** Returns true if the panes of the task exceed their share and this one is not below their mean, or if it alone has a quarter of that. */
         boolean exceedsPaneShare() {
-            return paneBytes > reservation.getThreadShareBytes() / PANE_DIVISOR
-                    && freeableBytes >= paneBytes / paneCount;
+            long shareBytes = reservation.getThreadShareBytes() / PANE_DIVISOR;
+            return freeableBytes + extraPeakBytes > shareBytes / 4
+                    || (paneBytes > shareBytes && freeableBytes >= paneBytes / paneCount);
         }
 
         /** Discards the contents of the operator, and releases their memory. */
         void replaceInstance() {
             if (keys.userCount == 1) {
-                keys.table.clear();
+                keys.clearTable();
             } else {
                 keys.userCount--;
                 if (keys.successor == null) {
                     keys.successor = new TableCharge(operator.createKeyTable());
                 }
                 keys = keys.successor;
+                keys.queued |= queued;
                 keys.userCount++;
             }
             operator.replaceInstance(keys.table);
@@ -231,12 +286,13 @@ final class GraphMemory {
             long measuredBytes = operator.getInstance().getOwnedBytes();
             operatorBytes += measuredBytes - ownedBytes;
             ownedBytes = measuredBytes;
+            extraPeakBytes = operator.getInstance().getExtraPeakBytes();
             keys.measureTable();
             updateFreeableBytes();
         }
 
         private void updateFreeableBytes() {
-            largestBytes = Math.max(largestBytes, ownedBytes + keys.byteCount);
+            largestBytes = Math.max(largestBytes, getCopiedBytes());
             long change = Math.max(0, getBytes() - floorBytes) - freeableBytes;
             freeableBytes += change;
             if (operator instanceof PaneNode) {

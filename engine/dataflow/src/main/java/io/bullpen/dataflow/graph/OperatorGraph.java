@@ -116,10 +116,13 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public void reconcileMemory() {
+        long stringBytes =
+                parts.scan().getOutput().getScope().getPool().getStringResults().getRetainedBytes();
         parts.memory()
-                .reserveBuffers(parts.unmanagedOperators().stream()
-                        .mapToLong(Operator::getOwnedBytes)
-                        .sum());
+                .reserveBuffers(stringBytes
+                        + parts.unmanagedOperators().stream()
+                                .mapToLong(Operator::getOwnedBytes)
+                                .sum());
     }
 
     @Override

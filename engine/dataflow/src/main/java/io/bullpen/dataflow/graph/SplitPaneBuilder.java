@@ -38,6 +38,7 @@ final class SplitPaneBuilder {
     NodeOutput addPane(PhysicalOperator.PaneAggregate pane, NodeOutput input, ExchangeOperator slicedExchange) {
         NodeOutput unsplitRows = stages.addBatchFilter(input, () -> !slicedExchange.isBatchSliced());
         NodeOutput unsplitPartials = stages.addQueue(addOperators(unsplitRows, pane), 1);
+        ((PaneNode) operators.getLast()).charge.markQueued();
         List<NamedExpression> outputKeys = pane.keys().stream()
                 .map(key -> new NamedExpression(key.name(), key.toReference()))
                 .toList();

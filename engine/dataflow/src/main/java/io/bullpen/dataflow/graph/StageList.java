@@ -67,4 +67,8 @@ final class StageList {
         });
         return output;
     }
+
+    void flushExchanges() {
+        stages.forEach(stage -> stage.getExchanges().flushChannels());
+    }
 }

@@ -18,9 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * record equal. An evicted key returns before its next row, and for the end of each window.
  */
 final class StatefulNode extends ManagedOperator<StatefulOperator> {
-    /** An operator needs about this many times the bytes of its snapshot while it restores that. */
+    /** An operator needs about this many times the bytes of its snapshot while it writes or restores that. */
     private static final int RESTORE_EXPANSION = 6;
 
     private final PhysicalNode node;
@@ -107,8 +108,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** Returns the memory that no eviction can free: the index, the sliced keys, and the peak of the largest key. */
     long getPinnedBytes() {
         return coldKeys.getIndexBytes()
-                + (GraphMemory.PEAK_FACTOR + 1)
-                        * Math.max(slicedKeys == null ? 0 : charge.getFloorBytes(), largestPageBytes);
+                + RESTORE_EXPANSION * Math.max(slicedKeys == null ? 0 : charge.getFloorBytes(), largestPageBytes);
     }
 
     @Override
@@ -125,6 +125,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
             loadKeys(rowCount);
         }
         getInstance().acceptBatch(rowCount);
+        charge.checkLargestKey();
         running = false;
         charge.reserveMemory();
     }
@@ -218,7 +219,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** Returns a snapshot or delta of the resident keys, or null if it would exceed the reserved peak. */
     @Nullable
     ByteSlice tryWriteState(BiConsumer<StatefulOperator, ByteWriter> stateWriter) {
-        long maxBytes = getInstance().getRetainedBytes() + memory.getHardLimitBytes() / 16;
+        long maxBytes = charge.getCopiedBytes() + memory.getHardLimitBytes() / 16;
         int maxCapacity = (int) Math.min(maxBytes, ByteWriter.MAX_CAPACITY);
         ByteWriter state = new ByteWriter(1 << 10, maxCapacity);
         try {
@@ -251,9 +252,9 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** The keys of a batch, or of a step that the operator buffers, must be resident together. */
     private void loadKeys(int rowCount) {
         long heldBytes = getInstance().holdsRows() ? loadedBytes : 0;
-        LongConsumer reserver = byteCount -> {
-            loadedBytes = heldBytes + byteCount;
-            memory.reserveLoad(loadedBytes);
+        Consumer<LongSummaryStatistics> reserver = keyBytes -> {
+            loadedBytes = heldBytes + keyBytes.getSum();
+            memory.reserveLoad(loadedBytes, Math.max(0, keyBytes.getMax()));
         };
         coldKeys.loadKeys(keyColumns.readVectors(), rowCount, reserver, this::restorePage);
     }

@@ -11,11 +11,25 @@ public final class MemoryAccount {
     private final long threadShareBytes;
     private final long limitBytes;
     private final AtomicLong publishedTotalBytes = new AtomicLong();
+    private final AtomicLong totalPeakBytes = new AtomicLong();
     private final AtomicInteger reservationCount = new AtomicInteger();
+
+    /** The part of the limit that is taken by objects which no task has reserved. */
+    private volatile long withheldBytes;
 
     public MemoryAccount(long threadShareBytes, int threadCount) {
         this.threadShareBytes = threadShareBytes;
         limitBytes = threadShareBytes * threadCount;
+    }
+
+    /**
+     * Lowers the limit by what the heap holds beyond the reservations, until the next call.
+     *
+     * @param freeHeapBytes how much the live heap may still grow, as a full collection has just shown
+     */
+    public void reconcileWithHeap(long freeHeapBytes) {
+        long unusedBytes = limitBytes - publishedTotalBytes.get() + totalPeakBytes.get();
+        withheldBytes = Math.clamp(unusedBytes - freeHeapBytes, 0, limitBytes);
     }
 
     public Reservation openReservation() {
@@ -27,6 +41,7 @@ public final class MemoryAccount {
     public final class Reservation implements AutoCloseable {
         private long reservedBytes;
         private long publishedBytes;
+        private long peakBytes;
 
         private Reservation() {}
 
@@ -45,12 +60,12 @@ public final class MemoryAccount {
 
         /** Returns what no task has reserved, which is negative while the account is overdrawn. */
         public long getFreeBytes() {
-            return limitBytes - (publishedTotalBytes.get() - publishedBytes + reservedBytes);
+            return limitBytes - withheldBytes - (publishedTotalBytes.get() - publishedBytes + reservedBytes);
         }
 
         /** Returns true if the account is over its limit and this task, which has more than an equal share, must free memory. */
         public boolean isOverdrawn() {
-            return getFreeBytes() < 0 && reservedBytes > limitBytes / reservationCount.get();
+            return getFreeBytes() < 0 && reservedBytes > (limitBytes - withheldBytes) / reservationCount.get();
         }
 
         /** Reserves {@code byteCount} more bytes, or releases some if it is negative. */
@@ -62,8 +77,18 @@ public final class MemoryAccount {
             }
         }
 
+        /** Sets the part of the reservation that is used only briefly, when an array grows or state is written. */
+        public void setPeakBytes(long byteCount) {
+            if (byteCount != peakBytes) {
+                totalPeakBytes.addAndGet(byteCount - peakBytes);
+                addBytes(byteCount - peakBytes);
+                peakBytes = byteCount;
+            }
+        }
+
         @Override
         public void close() {
+            totalPeakBytes.addAndGet(-peakBytes);
             publishedTotalBytes.addAndGet(-publishedBytes);
             reservationCount.decrementAndGet();
         }

@@ -9,7 +9,6 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
@@ -32,11 +31,12 @@ final class RowBuffer implements AutoCloseable {
     /** Is below the capacity of a batch, because a step gathers the rows of each chunk that it covers only in part. */
     private static final int MAX_CHUNK_ROWS = 4096;
 
-    /** Each query may copy the strings of a record, so one of this size counts {@link #LARGE_RECORD_FACTOR} times. */
-    private static final int LARGE_RECORD_BYTES = 16 << 10;
+    /** Each query may copy the strings of a large record, so its bytes count up to this many times. */
+    private static final int MAX_WEIGHT_FACTOR = 16;
 
-    private static final int LARGE_RECORD_FACTOR = 16;
-    private static final int MIN_DICTIONARY_BYTES = 1 << 20;
+    private static final int MIN_DICTIONARY_BYTES = 1 << 18;
+
+    private static final int DICTIONARY_DIVISOR = 32;
 
     private final StreamTable table;
     private final TaskSettings settings;
@@ -93,9 +93,10 @@ final class RowBuffer implements AutoCloseable {
         } else if (row != openChunk.getRowCount()) {
             openChunk.moveRow(row);
         }
+        // The strings of a large record are in a dictionary whose capacity doubles.
         int extraWeight = recordBytes / BYTES_PER_WEIGHT;
-        openChunk.acceptRow(timeNanos, sequence, fixedRowBytes + extraWeight * BYTES_PER_WEIGHT);
-        weightSinceSample += 1 + extraWeight * (recordBytes < LARGE_RECORD_BYTES ? 1 : LARGE_RECORD_FACTOR);
+        openChunk.acceptRow(timeNanos, sequence, fixedRowBytes + (extraWeight == 0 ? 0 : 2 * recordBytes));
+        weightSinceSample += 1 + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR);
         if (weightSinceSample >= sampleStride) {
             samples.put(new Position(timeNanos, sequence), weightSinceSample / sampleStride);
             weightSinceSample = 0;
@@ -145,7 +146,7 @@ final class RowBuffer implements AutoCloseable {
     /** Moves all rows to disk, as one sorted run, if they exceed the memory limit. */
     void spillIfFull() {
         // Late and rejected records add to the dictionaries too, without ever filling the open chunk.
-        if (Arrays.stream(openChunk.getColumns()).anyMatch(column -> isFull(column.getDictionary()))) {
+        if (hasFullDictionary(openChunk)) {
             closeOpenChunk();
         }
         if (getBufferedBytes() > settings.maxBufferedBytes()) {
@@ -188,16 +189,26 @@ final class RowBuffer implements AutoCloseable {
 
     /** Expressions and exchanges cache results for each entry, so a small heap needs small dictionaries. */
     private boolean isFull(StringDictionary dictionary) {
-        return dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, settings.maxStepBytes()));
+        return dictionary.isFull()
+                || dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, settings.maxMemoryBytes() / DICTIONARY_DIVISOR));
     }
 
     private void storeChunk(RowChunk chunk) {
         if (chunk.getMinTimeNanos() != Long.MAX_VALUE) {
             closedChunks.add(chunk);
             closedBytes += chunk.getByteCount();
-        } else if (freeChunks.size() * chunkCapacity < 2 * settings.maxStepRows()) {
+        } else if (freeChunks.size() * chunkCapacity < 2 * settings.maxStepRows() && !hasFullDictionary(chunk)) {
             freeChunks.addLast(chunk);
         }
+    }
+
+    private boolean hasFullDictionary(RowChunk chunk) {
+        for (Vector column : chunk.getColumns()) {
+            if (column.getType().kind() == TypeKind.VARCHAR && isFull(column.getDictionary())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Visits the chunks that overlap one step, and presents each one's rows of that step as a batch. */

@@ -31,6 +31,8 @@ final class SourceReader {
     /** The records of a fetch beyond this many times its requested bytes are fetched again later. */
     private static final long MAX_DECOMPRESSION_RATIO = 16;
 
+    private static final int BUFFER_CHECK_BYTES = 1 << 18;
+
     private final TaskContext context;
     private final StreamEntry stream;
     private final TransactionalSink sink;
@@ -231,6 +233,7 @@ final class SourceReader {
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {
         consumedBytes = 0;
+        long checkedBytes = 0;
         FetchedRecords consumed = fetched;
         SourcePoint start = partition.getPoint();
         maxFetchedTimeNanos = Long.MIN_VALUE;
@@ -242,10 +245,15 @@ final class SourceReader {
                 consumed = fetched.truncateAt(record.getOffset());
                 break;
             }
+            if (consumedBytes > checkedBytes + BUFFER_CHECK_BYTES) {
+                checkedBytes = consumedBytes;
+                buffer.spillIfFull();
+            }
             Vector[] columns = buffer.beginDecoding();
             int firstRow = buffer.getFirstDecodedRow();
-            int count =
-                    classifier.decodeRecords(partition.getIndex(), record, buffer.getFreeRowCount(), columns, firstRow);
+            int maxCount =
+                    Math.clamp(BUFFER_CHECK_BYTES / Math.max(1, record.getValueLength()), 1, buffer.getFreeRowCount());
+            int count = classifier.decodeRecords(partition.getIndex(), record, maxCount, columns, firstRow);
             RecordCounts counts = consumeDecodedRecords(partition, record, columns, firstRow, count);
             partition.addCounts(counts);
             context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());

@@ -4,6 +4,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.StringResults;
 
 /** A call that reads one VARCHAR column only, and is evaluated once per distinct value. */
 final class CachedStringExpression implements ColumnReader {
@@ -12,6 +13,7 @@ final class CachedStringExpression implements ColumnReader {
     private final DistinctStrings.Cursor cursor;
     private final ColumnReader newResults;
     private final Vector resultsByValueId;
+    private final StringResults.Member resultsMember;
     private final Vector result;
 
     CachedStringExpression(ExpressionScope scope, DistinctStrings strings, Call call) {
@@ -19,6 +21,7 @@ final class CachedStringExpression implements ColumnReader {
         this.strings = strings;
         newResults = strings.bindOverNewValues(call);
         resultsByValueId = new Vector(call.type());
+        resultsMember = scope.getPool().getStringResults().addVector(resultsByValueId);
         result = new Vector(call.type());
         cursor = strings.openCursor(this::storeResults);
     }
@@ -32,14 +35,14 @@ final class CachedStringExpression implements ColumnReader {
 
     private void storeResults(int firstValueId, int valueCount) {
         if (firstValueId == 0) {
-            VectorRows.resetResult(resultsByValueId, valueCount);
+            resultsMember.resetVector(valueCount);
         }
         resultsByValueId.ensureCapacity(firstValueId + valueCount);
         Vector computed = newResults.read();
         for (int row = 0; row < valueCount; row++) {
             VectorRows.copyRow(computed, row, resultsByValueId, firstValueId + row);
         }
-        if (VectorRows.hasFullDictionary(resultsByValueId)) {
+        if (resultsMember.hasFullDictionary()) {
             strings.requestRestart();
         }
     }

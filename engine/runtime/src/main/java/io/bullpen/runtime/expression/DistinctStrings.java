@@ -24,7 +24,7 @@ final class DistinctStrings {
     private final ColumnReader column;
     private final Supplier<int[]> batchValueIds;
     private final Vector newValues = new Vector(SqlType.VARCHAR);
-    private final ExpressionScope newValueScope = new ExpressionScope(_ -> () -> newValues, Set.of(), new BufferPool());
+    private final ExpressionScope newValueScope;
     /** A key is a mark, or a dictionary code plus {@link #MARK_COUNT}. */
     private final IntArrayList keysByValueId = new IntArrayList();
     /** Holds the ID plus 1, or 0 for a key that has not occurred. */
@@ -43,6 +43,8 @@ final class DistinctStrings {
     DistinctStrings(ExpressionScope scope, ColumnReader column, Supplier<int[]> valueIdBuffer) {
         this.scope = scope;
         this.column = column;
+        newValueScope = new ExpressionScope(
+                _ -> () -> newValues, Set.of(), new BufferPool(scope.getPool().getStringResults()));
         batchValueIds = scope.cachePerBatch(() -> assignValueIds(valueIdBuffer.get()));
     }
 

@@ -121,6 +121,11 @@ public final class OverOperator implements StatefulOperator {
     }
 
     @Override
+    public long getExtraPeakBytes() {
+        return state.keys.getTableBytes();
+    }
+
+    @Override
     public KeyList listKeys() {
         return state.snapshots.listKeys();
     }

@@ -113,6 +113,23 @@ public final class KeyTable {
         size = 0;
     }
 
+    /** Frees the strings of a table that is no longer used, also for the vectors that were gathered from it. */
+    public void discardStrings() {
+        Arrays.stream(columns)
+                .flatMap(column -> Stream.ofNullable(column.getInterner()))
+                .forEach(interner -> interner.getDictionary().discardEntries());
+    }
+
+    public boolean hasFullDictionary() {
+        for (KeyColumn column : columns) {
+            StringInterner interner = column.getInterner();
+            if (interner != null && interner.getDictionary().isFull()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public long getRetainedBytes() {
         long byteCount = ((long) slots.length + hashes.length) * Long.BYTES + digitIndex.getRetainedBytes();
         for (KeyColumn column : columns) {

@@ -56,4 +56,15 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
     public final long getOwnedBytes() {
         return table.getOwnedBytes();
     }
+
+    /** A set passes through three buffers on its way into a snapshot. */
+    @Override
+    public final long getExtraPeakBytes() {
+        return 2 * table.getAggregates().estimateDistinctBytes();
+    }
+
+    @Override
+    public final long getLargestKeyBytes() {
+        return table.getAggregates().estimateLargestSetBytes();
+    }
 }

@@ -30,6 +30,11 @@ public final class SharedKeyTable {
         return table.getRetainedBytes();
     }
 
+    /** Precedes {@link #clear} if no emitted row that refers to the keys is still buffered. */
+    public void discardStrings() {
+        table.discardStrings();
+    }
+
     /** Frees all keys, after the last operator that used them has been discarded. */
     public void clear() {
         table = KeyTable.createShared(types);

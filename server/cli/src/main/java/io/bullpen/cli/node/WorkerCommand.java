@@ -27,6 +27,12 @@ public final class WorkerCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCommand.class);
     private static final int DRAIN_TIMEOUT_SECONDS = 10;
 
+    /** The heap of the libraries, the catalog and the plans. */
+    private static final long PROCESS_BYTES = 48 << 20;
+
+    /** Is below the two thirds of the heap that the old generation has. */
+    private static final int MAX_LIVE_PERCENT = 60;
+
     @Mixin
     private NodeLifecycle lifecycle = new NodeLifecycle();
 
@@ -63,15 +69,18 @@ public final class WorkerCommand implements Callable<Integer> {
         List<ThreadScheduler> taskThreads = IntStream.range(0, threadCount)
                 .mapToObj(index -> new ThreadScheduler("task-" + index))
                 .toList();
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long taskHeapBytes = Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
         TaskSettings settings = TaskSettings.forHeap(
-                        Runtime.getRuntime().maxMemory() / threadCount,
-                        node.getDataDirectory().resolve("spill"))
+                        taskHeapBytes / threadCount, node.getDataDirectory().resolve("spill"))
                 .withIntervals(
                         Math.clamp(stepInterval.toMillis(), 1, Integer.MAX_VALUE),
                         Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
                         TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
         Worker worker = new Worker(id, environment, taskThreads, settings);
+        HeapMonitor.addListener(liveBytes ->
+                worker.getMemoryAccount().reconcileWithHeap(heapBytes * MAX_LIVE_PERCENT / 100 - liveBytes));
         worker.start();
         return lifecycle.runUntilSignal(
                 "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));

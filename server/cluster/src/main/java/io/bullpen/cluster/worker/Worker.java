@@ -50,6 +50,7 @@ public final class Worker implements AutoCloseable {
     private final Scope scope;
     private final CatalogLog catalogLog;
     private final HoldExpiry holdExpiry;
+    private final MemoryAccount memory;
     private final TaskHost host;
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
@@ -70,7 +71,12 @@ public final class Worker implements AutoCloseable {
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
+        memory = new MemoryAccount(settings.maxMemoryBytes(), taskThreads.size());
         host = new Host(settings);
+    }
+
+    public MemoryAccount getMemoryAccount() {
+        return memory;
     }
 
     public void start() {
@@ -265,12 +271,12 @@ public final class Worker implements AutoCloseable {
     private final class Host implements TaskHost {
         private final TaskSettings settings;
         private final PlanCache planCache = new PlanCache();
-        private final MemoryAccount memory;
+
         private final DiskAccount disk;
 
         Host(TaskSettings settings) {
             this.settings = settings;
-            memory = new MemoryAccount(settings.maxMemoryBytes(), taskThreads.size());
+
             disk = new DiskAccount(settings.spillDirectory(), taskThreads.size());
         }
 

@@ -137,6 +137,11 @@ public final class OperatorKeys {
         records.setField(keyId, rowCountField, getRowCount(keyId) + count);
     }
 
+    /** Returns the memory of the whole shared table. */
+    public long getTableBytes() {
+        return subset.getTable().getRetainedBytes();
+    }
+
     public long getRetainedBytes() {
         return sharedKeys.get().getShareBytes(size()) + subset.getRetainedBytes() + records.getRetainedBytes();
     }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** The state of a list of aggregate calls for any number of groups. */
 public final class AggregateTable {
@@ -116,6 +117,26 @@ public final class AggregateTable {
 
     public GroupCodec createCodec() {
         return new GroupCodec(store, accumulators);
+    }
+
+    /** Returns about the stored size of the distinct values of one argument in all groups. */
+    public long estimateDistinctBytes() {
+        return findMaximum(DistinctAccumulator::estimateValueBytes);
+    }
+
+    /** Returns about the stored size of the largest set of distinct values. */
+    public long estimateLargestSetBytes() {
+        return findMaximum(DistinctAccumulator::estimateLargestSetBytes);
+    }
+
+    private long findMaximum(ToLongFunction<DistinctAccumulator> estimator) {
+        long maxBytes = 0;
+        for (int i = 0; i < accumulators.size(); i++) {
+            if (accumulators.get(i).accumulator() instanceof DistinctAccumulator distinct) {
+                maxBytes = Math.max(maxBytes, estimator.applyAsLong(distinct));
+            }
+        }
+        return maxBytes;
     }
 
     public long getRetainedBytes() {

@@ -3,6 +3,7 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.state.KeyTable;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
  */
 final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     private static final int MIN_COMPACTION_SIZE = 1 << 14;
+    private static final int MAX_DECODED_BYTES = 1 << 20;
     private static final long MAP_OVERHEAD_BYTES = 112;
     private static final long MAP_ENTRY_BYTES = 16;
 
@@ -39,6 +41,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     private int[] missedRows = {};
     private int[] missedGroups = {};
     private int[] valueIds = {};
+    private int largestSetSize;
     private long compactionSize = MIN_COMPACTION_SIZE;
 
     DistinctAccumulator(Expression argument, GroupStore store) {
@@ -71,6 +74,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     @Override
     void addObject(IdSet target, IdSet source) {
         target.addAll(source);
+        largestSetSize = Math.max(largestSetSize, target.size());
     }
 
     @Override
@@ -97,7 +101,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         int valueCount = source.readVarintAsInt();
         VectorCodec.readRows(source, decodedValues[0], valueCount);
         internValues(decodedValues, valueCount);
-        if (decodedValues[0].getDictionary().size() > compactionSize) {
+        if (decodedValues[0].getDictionary().exceeds(MAX_DECODED_BYTES)) {
             decodedValues[0].setDictionary(new StringDictionary());
         }
         for (int i = 0; i < valueCount; i++) {
@@ -137,6 +141,19 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         }
     }
 
+    long estimateValueBytes() {
+        Vector column = values.getColumn(0);
+        return column.getType().kind() == TypeKind.VARCHAR
+                ? column.getDictionary().getOffset(column.getDictionary().size())
+                : (long) values.size() * Long.BYTES;
+    }
+
+    long estimateLargestSetBytes() {
+        return estimateValueBytes()
+                * Math.min(values.size(), GroupBitmaps.ID_LIMIT + largestSetSize)
+                / Math.max(1, values.size());
+    }
+
     @Override
     public long getRetainedBytes() {
         return super.getRetainedBytes()
@@ -173,7 +190,9 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         if (id < GroupBitmaps.ID_LIMIT) {
             bitmaps.addId(group, id);
         } else {
-            objects.getOrCreateObject(group).add(id);
+            IdSet set = objects.getOrCreateObject(group);
+            set.add(id);
+            largestSetSize = Math.max(largestSetSize, set.size());
         }
     }
 

@@ -25,10 +25,12 @@ import java.util.stream.Stream;
  */
 public final class GroupCodec {
 
+    private static final int MAX_KEPT_BUFFER_BYTES = 1 << 16;
+
     private final GroupStore store;
     private final List<SharedAccumulator> accumulators;
     private final ByteWriter header = new ByteWriter();
-    private final ByteWriter buffer = new ByteWriter();
+    private ByteWriter buffer = new ByteWriter();
 
     GroupCodec(GroupStore store, List<SharedAccumulator> accumulators) {
         this.store = store;
@@ -53,6 +55,10 @@ public final class GroupCodec {
                 VectorCodec.writeRows(buffer, partial, groupCount);
             }
             target.writeSlice(buffer.toSlice());
+            if (buffer.getLength() > MAX_KEPT_BUFFER_BYTES) {
+                buffer = new ByteWriter();
+                Stream.of(shared.partials()).forEach(partial -> SharedAccumulator.resetVector(partial, 0));
+            }
         }
     }
 

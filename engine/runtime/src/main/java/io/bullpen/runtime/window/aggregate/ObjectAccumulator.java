@@ -15,7 +15,6 @@ abstract class ObjectAccumulator<T> implements Accumulator {
     final GroupObjects<T> objects;
 
     private final Expression argument;
-    private final ByteWriter buffer = new ByteWriter();
 
     ObjectAccumulator(Expression argument, GroupObjects<T> objects) {
         this.argument = argument;
@@ -69,6 +68,7 @@ abstract class ObjectAccumulator<T> implements Accumulator {
 
     @Override
     public final void writePartials(int[] groups, int rowCount, Vector[] partials) {
+        ByteWriter buffer = new ByteWriter();
         for (int row = 0; row < rowCount; row++) {
             if (!hasState(groups[row])) {
                 partials[0].setMark(row, Vector.NULL);

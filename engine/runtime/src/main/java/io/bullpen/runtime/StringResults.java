@@ -1,0 +1,59 @@
+package io.bullpen.runtime;
+
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+
+/**
+ * The dictionaries in which the expressions of one task keep their results. Each may grow until it is full, as long as all
+ * together stay within one limit.
+ */
+public final class StringResults {
+    private long maxBytes = Long.MAX_VALUE;
+    private long totalBytes;
+    private int dictionaryCount;
+
+    public void setMaxBytes(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    public long getRetainedBytes() {
+        return totalBytes;
+    }
+
+    /** Adds a vector of any type that owns its dictionary. */
+    public Member addVector(Vector vector) {
+        dictionaryCount += vector.getType().kind() == TypeKind.VARCHAR ? 1 : 0;
+        return new Member(vector);
+    }
+
+    /** The result vector of one expression. */
+    public final class Member {
+        private final Vector vector;
+        private long countedBytes;
+
+        private Member(Vector vector) {
+            this.vector = vector;
+        }
+
+        /** Resets the vector, and replaces its dictionary if that is full. */
+        public void resetVector(int capacity) {
+            vector.reset(capacity);
+            if (hasFullDictionary()) {
+                vector.setDictionary(new StringDictionary());
+                totalBytes -= countedBytes;
+                countedBytes = 0;
+            }
+        }
+
+        public boolean hasFullDictionary() {
+            if (vector.getType().kind() != TypeKind.VARCHAR) {
+                return false;
+            }
+            StringDictionary dictionary = vector.getDictionary();
+            totalBytes += dictionary.getRetainedBytes() - countedBytes;
+            countedBytes = dictionary.getRetainedBytes();
+            return dictionary.isFull() || (totalBytes > maxBytes && countedBytes > maxBytes / dictionaryCount);
+        }
+    }
+}
