@@ -32,6 +32,10 @@ async def run_asyncpg(url):
         print("subscribed", (await cursor.fetchrow())["trade_id"])
     await connection.close()
 
+    async with asyncpg.create_pool(url, min_size=1, max_size=1) as pool:
+        print("pooled", [await pool.fetchval("SELECT 1 + $1", number) for number in range(2)])
+        print("array", await pool.fetchval("SELECT array_agg(tablename ORDER BY tablename) FROM pg_tables"))
+
 
 run_pg8000(make_url(sys.argv[1]))
 asyncio.run(run_asyncpg(sys.argv[1]))

@@ -45,7 +45,12 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"org.apache.calcite.., sql", "org.apache.kafka.clients.., kafka broker benchmark", "picocli.., cli"})
+    @CsvSource({
+        "org.apache.calcite.., sql",
+        "org.apache.kafka.clients.., kafka broker benchmark",
+        "org.h2.., session",
+        "picocli.., cli"
+    })
     void confinesLibraryToItsModules(String libraryPackage, String modules) {
         noClasses()
                 .that()

@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -17,6 +18,7 @@ import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,16 +74,52 @@ class ClientDriversTest {
 
     @Test
     void describesRelationsToPsql() throws IOException, InterruptedException {
-        assertThat(runPsql("\\dt")).containsExactly("public|symbols|table|", "public|trades|stream|");
-        assertThat(runPsql("\\d")).contains("public|trades|stream|", "public|prices|query|bullpen");
-        assertThat(runPsql("\\dv pri*")).containsExactly("public|prices|query|bullpen");
+        assertThat(runPsql("\\dt")).containsExactly("public|symbols|table|", "public|trades|table|");
+        assertThat(runPsql("\\d")).contains("public|trades|table|", "public|prices|view|bullpen");
+        assertThat(runPsql("\\dv pri*")).containsExactly("public|prices|view|bullpen");
         for (String command : List.of("\\d trades", "\\d+ public.trades", "\\d prices", "\\d+ prices")) {
-            assertThat(runPsql(command))
-                    .hasSize(7)
-                    .anyMatch(line -> line.startsWith("price|DECIMAL(18, 4)||not null|"));
+            assertThat(runPsql(command)).hasSize(7).anyMatch(line -> line.startsWith("price|numeric(18,4)||not null|"));
         }
         cluster.startPsql("\\d missing").awaitResult().assertFailure("Did not find any relation");
-        cluster.startPsql("\\df").awaitResult().assertFailure("SHOW TABLES");
+        assertThat(runPsql("\\df")).isEmpty();
+        assertThat(runPsql("\\dn")).containsExactly("public|");
+        assertThat(runPsql("\\l")).singleElement().asString().startsWith("bullpen||UTF8|");
+    }
+
+    @Test
+    void describesRelationsToJdbc() throws IOException, SQLException {
+        try (Connection connection = openConnection("extended")) {
+            DatabaseMetaData metadata = connection.getMetaData();
+            assertThat(readRows(metadata.getCatalogs(), "TABLE_CAT")).containsExactly("bullpen");
+            assertThat(readRows(metadata.getSchemas(), "TABLE_SCHEM")).contains("public");
+            assertThat(readRows(metadata.getTables(null, "public", "%", new String[] {"TABLE"}), "TABLE_NAME"))
+                    .containsExactly("symbols", "trades");
+            assertThat(readRows(metadata.getTables(null, null, "pri%", null), "TABLE_NAME", "TABLE_TYPE"))
+                    .containsExactly("prices VIEW");
+            assertThat(readRows(
+                            metadata.getColumns(null, null, "prices", "%"),
+                            "COLUMN_NAME",
+                            "TYPE_NAME",
+                            "COLUMN_SIZE",
+                            "DECIMAL_DIGITS"))
+                    .hasSize(7)
+                    .contains("price numeric 18 4", "trade_id int8 19 0");
+            assertThat(readRows(metadata.getPrimaryKeys(null, "public", "symbols"), "COLUMN_NAME", "KEY_SEQ"))
+                    .containsExactly("symbol 1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"psycopg", "psycopg2", "pg8000"})
+    void servesSqlAlchemyAndPandas(String driver) throws IOException, InterruptedException {
+        assertThat(runClient(PYTHON, "sqlalchemy_client.py", driver))
+                .containsExactly(
+                        "query [0, 1, 2]",
+                        "table symbol",
+                        "tables ['symbols', 'trades']",
+                        "key ['symbol']",
+                        "type NUMERIC(18, 4)",
+                        "selected [7]");
     }
 
     @Test
@@ -169,7 +207,13 @@ class ClientDriversTest {
     @Test
     void infersParametersForPg8000AndAsyncpg() throws IOException, InterruptedException {
         assertThat(runClient(PYTHON, "parameter_clients.py"))
-                .containsExactly("pg8000 [8, 10]", "asyncpg [8, 10]", "zoned 2001-02-03 05:00:00", "subscribed 7");
+                .containsExactly(
+                        "pg8000 [8, 10]",
+                        "asyncpg [8, 10]",
+                        "zoned 2001-02-03 05:00:00",
+                        "subscribed 7",
+                        "pooled [1, 2]",
+                        "array ['symbols', 'trades']");
     }
 
     @Test
@@ -219,6 +263,18 @@ class ClientDriversTest {
             }
             return values;
         }
+    }
+
+    private static List<String> readRows(ResultSet rows, String... columnNames) throws SQLException {
+        List<String> lines = new ArrayList<>();
+        while (rows.next()) {
+            StringJoiner line = new StringJoiner(" ");
+            for (String name : columnNames) {
+                line.add(rows.getString(name));
+            }
+            lines.add(line.toString());
+        }
+        return lines;
     }
 
     private static void executeStatement(Connection connection, String sql, Object... parameters) throws SQLException {

@@ -1,6 +1,7 @@
 package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
+import io.bullpen.session.value.WireType;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

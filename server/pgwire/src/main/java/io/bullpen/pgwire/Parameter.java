@@ -1,6 +1,7 @@
 package io.bullpen.pgwire;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.session.value.WireType;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
 

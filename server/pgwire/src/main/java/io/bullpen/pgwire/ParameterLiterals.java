@@ -4,6 +4,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.session.value.ValueText;
+import io.bullpen.session.value.WireType;
 import io.bullpen.sql.SqlScript;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -37,7 +38,7 @@ final class ParameterLiterals {
                 yield number.contains("E") ? number : number + "E0";
             }
             case DATE, TIMESTAMP, TIMESTAMPTZ -> convertTime(type, text);
-            case TEXT, VARCHAR, BPCHAR, UNKNOWN -> SqlScript.quoteString(text);
+            case TEXT, VARCHAR, BPCHAR, UNKNOWN, TEXT_ARRAY -> SqlScript.quoteString(text);
         };
     }
 
@@ -58,7 +59,7 @@ final class ParameterLiterals {
             case FLOAT8 -> buffer.getDouble();
             case DATE -> LocalDate.ofInstant(BINARY_EPOCH, ZoneOffset.UTC).plusDays(buffer.getInt());
             case TIMESTAMP, TIMESTAMPTZ -> BINARY_EPOCH.plus(buffer.getLong(), ChronoUnit.MICROS);
-            case TEXT, VARCHAR, BPCHAR, UNKNOWN -> FrontendMessage.decodeUtf8(bytes);
+            case TEXT, VARCHAR, BPCHAR, UNKNOWN, TEXT_ARRAY -> FrontendMessage.decodeUtf8(bytes);
         };
         return convertText(type, value.toString());
     }

@@ -7,6 +7,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.SqlSession;
+import io.bullpen.session.value.WireType;
 import io.bullpen.sql.InferredParameter;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,7 @@ import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
 import io.bullpen.session.SqlSession;
+import io.bullpen.session.value.WireType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,18 +3,18 @@ package io.bullpen.pgwire;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.session.value.ValueText;
+import io.bullpen.session.value.WireType;
 import io.netty.buffer.ByteBuf;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a result and the encoding that the client requested for each. */
 record RowFormat(List<Column> columns, FormatCodes formats) {
     private static final int NULL_LENGTH = -1;
-    private static final int NO_TYPE_MODIFIER = -1;
-    private static final int NUMERIC_MODIFIER_BIAS = 4;
 
     void writeDescription(ByteBuf output) {
         output.writeShort(columns.size());
@@ -23,7 +23,9 @@ record RowFormat(List<Column> columns, FormatCodes formats) {
             WireType type = WireType.ofColumn(column.type());
             BackendMessage.writeString(output, column.name());
             output.writeInt(0).writeShort(0); // No source table or source column.
-            output.writeInt(type.getOid()).writeShort(type.getByteCount()).writeInt(getTypeModifier(column.type()));
+            output.writeInt(type.getOid())
+                    .writeShort(type.getByteCount())
+                    .writeInt(WireType.getTypeModifier(column.type()));
             output.writeShort(formats.isBinary(index) ? 1 : 0);
         }
     }
@@ -58,6 +60,7 @@ record RowFormat(List<Column> columns, FormatCodes formats) {
                 output.writeInt(
                         Math.toIntExact(TimeUnit.MICROSECONDS.toDays((Long) value / 1_000 - WireType.EPOCH_MICROS)));
             case TIMESTAMP -> output.writeLong(Math.floorDiv((Long) value, 1_000) - WireType.EPOCH_MICROS);
+            case TEXT_ARRAY -> writeTextArray(output, (List<?>) value);
             default -> writeText(output, value, type);
         }
     }
@@ -66,11 +69,17 @@ record RowFormat(List<Column> columns, FormatCodes formats) {
         output.writeCharSequence(ValueText.formatValue(value, type), StandardCharsets.UTF_8);
     }
 
-    private static int getTypeModifier(SqlType type) {
-        return switch (WireType.ofColumn(type)) {
-            case NUMERIC -> ((type.precision() << Short.SIZE) | type.scale()) + NUMERIC_MODIFIER_BIAS;
-            case TIMESTAMP -> type.precision();
-            default -> NO_TYPE_MODIFIER;
-        };
+    private static void writeTextArray(ByteBuf output, List<?> elements) {
+        boolean hasNulls = elements.stream().anyMatch(Objects::isNull);
+        output.writeInt(1).writeInt(hasNulls ? 1 : 0).writeInt(WireType.TEXT.getOid()); // One dimension.
+        output.writeInt(elements.size()).writeInt(1); // Its length and its first subscript.
+        for (Object element : elements) {
+            if (element == null) {
+                output.writeInt(NULL_LENGTH);
+            } else {
+                byte[] bytes = element.toString().getBytes(StandardCharsets.UTF_8);
+                output.writeInt(bytes.length).writeBytes(bytes);
+            }
+        }
     }
 }

@@ -5,9 +5,11 @@ import io.bullpen.cluster.coordinator.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.status.ObjectDescription;
-import io.bullpen.session.status.PsqlCatalog;
 import io.bullpen.session.status.StatusViews;
+import io.bullpen.session.system.SessionContext;
+import io.bullpen.session.system.SystemCatalog;
 import io.bullpen.session.value.ResultTable;
+import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 
 /** The statements that return rows. */
@@ -16,20 +18,30 @@ final class ReadCommands {
     private final Namespace namespace;
     private final SessionSettings settings;
     private final SelectCommands selects;
+    private final SystemCatalog systemCatalog;
 
-    ReadCommands(ClusterControl control, Namespace namespace, SessionSettings settings, SelectCommands selects) {
+    ReadCommands(
+            ClusterControl control,
+            Namespace namespace,
+            SessionSettings settings,
+            SelectCommands selects,
+            SystemCatalog systemCatalog) {
         this.control = control;
         this.namespace = namespace;
         this.settings = settings;
         this.selects = selects;
+        this.systemCatalog = systemCatalog;
     }
 
     Execution prepareSelect(Statement.Select statement) {
-        return settings.answerDriverQuery(statement.query().text())
-                .or(() -> PsqlCatalog.answerQuery(
-                        control.getCatalog(), statement.query().text()))
-                .map(ReadCommands::returnRows)
-                .orElseGet(() -> selects.prepareSelect(statement.query()));
+        SqlText sql = statement.query();
+        if (!SystemCatalog.isSystemQuery(sql, control.getCatalog())) {
+            return selects.prepareSelect(sql);
+        }
+        SessionContext context = settings.createContext(control.getCatalog());
+        return new Execution(
+                systemCatalog.describeColumns(sql, context),
+                () -> new Result.Rows(ResultCursor.of(systemCatalog.readRows(sql, context))));
     }
 
     Execution prepareSubscribe(Statement.Subscribe statement) {

@@ -1,14 +1,16 @@
 package io.bullpen.session;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.system.SessionContext;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
 import io.bullpen.sql.Statement;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,7 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a session's {@link Setting}s, and the functions that drivers call when they connect. */
+/** The values of a session's {@link Setting}s. */
 final class SessionSettings {
     private static final List<Setting> REPORTED_SETTINGS = List.of(
             Setting.APPLICATION_NAME,
@@ -36,8 +38,6 @@ final class SessionSettings {
 
     private static final Pattern STARTUP_OPTION =
             Pattern.compile("\\s*(?:-c\\s*|--)(?<name>[\\w.-]+)=(?<value>(?:\\\\.|\\S)*+)");
-    private static final Pattern FUNCTION_QUERY =
-            Pattern.compile("(?i)select\\s+(?:pg_catalog\\.)?(\\w+)\\s*(?:\\(\\s*\\))?");
 
     private final String user;
     private final Map<Setting, String> startupValues = new EnumMap<>(Setting.class);
@@ -151,21 +151,11 @@ final class SessionSettings {
                 name, Setting.findSetting(name).map(this::getValue).orElse(null));
     }
 
-    /** Answers a SELECT of one session information function, such as {@code SELECT version()}. */
-    Optional<ResultTable> answerDriverQuery(String sql) {
-        Matcher query = FUNCTION_QUERY.matcher(sql);
-        if (!query.matches()) {
-            return Optional.empty();
-        }
-        String function = query.group(1).toLowerCase(Locale.ROOT);
-        String value = switch (function) {
-            case "version" -> "PostgreSQL " + getValue(Setting.SERVER_VERSION) + " (Bullpen)";
-            case "current_database", "current_catalog" -> "bullpen";
-            case "current_schema" -> "public";
-            case "current_user", "session_user" -> user;
-            default -> null;
-        };
-        return createValueView(function, value);
+    SessionContext createContext(Catalog catalog) {
+        return new SessionContext(
+                catalog,
+                user,
+                Arrays.stream(Setting.values()).collect(Collectors.toMap(Setting::getSqlName, this::getValue)));
     }
 
     private String resolveValue(Statement.SetParameter assignment) {

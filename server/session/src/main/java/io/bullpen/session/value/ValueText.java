@@ -15,7 +15,10 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between boxed values and the text forms that PostgreSQL clients use. */
 public final class ValueText {
@@ -50,8 +53,16 @@ public final class ValueText {
             when type.isDate() ->
                 LocalDate.ofEpochDay(nanos / type.getResolutionNanos()).toString();
             case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos);
+            case List<?> elements ->
+                elements.stream().map(ValueText::quoteElement).collect(Collectors.joining(",", "{", "}"));
             default -> value.toString();
         };
+    }
+
+    private static String quoteElement(@Nullable Object element) {
+        return element == null
+                ? "NULL"
+                : '"' + element.toString().replace("\\", "\\\\").replace("\"", "\\\"") + '"';
     }
 
     public static String formatTimestamp(long epochNanos) {

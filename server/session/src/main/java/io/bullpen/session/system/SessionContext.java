@@ -1,0 +1,7 @@
+package io.bullpen.session.system;
+
+import io.bullpen.catalog.Catalog;
+import java.util.Map;
+
+/** What the system tables show to one statement. {@code settings} has the session's values by name. */
+public record SessionContext(Catalog catalog, String user, Map<String, String> settings) {}

@@ -1,0 +1,76 @@
+package io.bullpen.session.system;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.lexer.Token;
+import io.bullpen.sql.lexer.TokenCursor;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the queries of system tables for all sessions of a coordinator. */
+public final class SystemCatalog {
+    private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema");
+    private static final Pattern SYSTEM_FUNCTION = Pattern.compile("(pg_|current_|to_reg)\\w+|version|format_type");
+
+    private final SystemEvaluator evaluator = new SystemEvaluator();
+
+    /** Returns true if {@code sql} reads a system table, or reads no table and calls a system function. */
+    public static boolean isSystemQuery(SqlText sql, Catalog catalog) {
+        TokenCursor cursor = new TokenCursor(sql.text(), sql.offset());
+        boolean readsTable = false;
+        boolean callsFunction = false;
+        while (!cursor.isAtEnd()) {
+            Token token = cursor.readToken();
+            if (token.matches("from") || token.matches("join")) {
+                if (isAtSystemTable(cursor, catalog)) {
+                    return true;
+                }
+                readsTable = true;
+            } else if (token.kind() == Token.Kind.WORD) {
+                callsFunction |= ExpressionRewriter.NILADIC_FUNCTIONS.contains(token.value())
+                        || (cursor.peekToken().matches("(")
+                                && SYSTEM_FUNCTION.matcher(token.value()).matches());
+            }
+        }
+        return callsFunction && !readsTable;
+    }
+
+    /** A user's table or query hides a system table of the same unqualified name. */
+    private static boolean isAtSystemTable(TokenCursor cursor, Catalog catalog) {
+        String name = cursor.peekToken().value();
+        if (cursor.peekToken(1).matches(".")) {
+            return SCHEMAS.contains(name);
+        }
+        return cursor.peekToken().isIdentifier()
+                && SystemSchema.isCatalogRelation(name)
+                && CatalogLookup.findTable(catalog, name).isEmpty()
+                && CatalogLookup.findQuery(catalog, name).isEmpty();
+    }
+
+    public List<Column> describeColumns(SqlText sql, SessionContext context) {
+        try {
+            return evaluator
+                    .evaluateQuery(createDatabase(sql, context), SystemDatabase.Output.COLUMNS)
+                    .columns();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+        }
+    }
+
+    public List<List<@Nullable Object>> readRows(SqlText sql, SessionContext context) throws InterruptedException {
+        return evaluator
+                .evaluateQuery(createDatabase(sql, context), SystemDatabase.Output.ROWS)
+                .rows();
+    }
+
+    private static SystemDatabase createDatabase(SqlText sql, SessionContext context) {
+        return new SystemDatabase(context, SelectRewriter.rewriteQuery(SyntaxNode.parseNodes(sql)));
+    }
+}
