@@ -43,6 +43,25 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
+    void verifiesTheErrorsOfAResumedQueryWithAChosenTopic() {
+        execute("""
+                CREATE QUERY ratios WITH ('topic' = 'chosen', 'partitions' = '4') AS
+                SELECT name, 1 / MOD(COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING), 2) AS ratio
+                FROM events""");
+        runFeed(5500);
+        log.setWritable("chosen", false);
+        assertFailsAlone("ratios", "denies writes");
+
+        log.setWritable("chosen", true);
+        execute("ALTER QUERY ratios RESUME");
+        runFeed(10_000);
+        assertOutputEqualsReference();
+        // The rows of each of the two keys alternate between a result and an error.
+        int difference = countRecords("chosen") - countRecords("bullpen.errors");
+        assertThat(difference).isBetween(0, 2);
+    }
+
+    @Test
     void resumesOnANewTopicAfterItsDeletion() {
         log.deleteTopic(TOPIC);
         assertFailsAlone("sums", "its topic bullpen.results.sums was deleted");

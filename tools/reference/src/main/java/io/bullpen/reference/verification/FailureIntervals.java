@@ -38,9 +38,16 @@ record FailureIntervals(Catalog catalog) {
     /** Returns true if an error record of query {@code name} may have the ID of a failed version or of its successor. */
     boolean hasAmbiguousVersion(String name, Instant eventTime) {
         return catalog.failures().stream()
-                .anyMatch(failure -> failure.topic().endsWith("." + name)
-                        && !eventTime.plusNanos(WINDOW_TIME_NANOS).isBefore(TimeValues.toInstant(failure.startNanos()))
-                        && eventTime.isBefore(TimeValues.toInstant(failure.computeEndNanos())));
+                .anyMatch(failure ->
+                        !eventTime.plusNanos(WINDOW_TIME_NANOS).isBefore(TimeValues.toInstant(failure.startNanos()))
+                                && eventTime.isBefore(TimeValues.toInstant(failure.computeEndNanos()))
+                                && writesTopic(name, failure.topic()));
+    }
+
+    private boolean writesTopic(String name, String topic) {
+        return catalog.queries().values().stream()
+                .anyMatch(entry ->
+                        entry.query().name().equals(name) && entry.topic().equals(topic));
     }
 
     /** Returns true if versions with one plan have the output throughout the interval of {@code failure}. */
