@@ -53,3 +53,23 @@ the total. Its seven columns are 2.75 MB, against 1 MB of L2 cache.
 
 Not tried: fusing the sender's gather with packing, keeping received columns narrow until they are gathered, and
 skipping the encoding for rows that stay in their task.
+
+## Several exchanges of one stream
+
+A mix needs four orders of about ten columns, and the budget for all of them is 300 ns per event. 0fdf4f70 and b558e7fd made these changes
+together, so none has a time of its own.
+
+| change | reason |
+| --- | --- |
+| Exchanges with one input and routing share a channel | `(instrument, market)` needs only another pass by key and its own gathers. The passes by time are shared. |
+| A frame orders its rows by lane: unsplit, slice, owner copy | The receiver no longer looks up split keys, and only split rows are sent twice. |
+| The sender gathers and packs a column once for all tasks | It replaces a copy, and a gather, a scan and a pack per task. Frames are then copied from the packed bytes. |
+| The pass by key visits only the step's keys | It visited every key ever seen, up to 524,288, three times per step. |
+| A pass by source partition, once many rows tie | With millisecond times, a frequent key has hundreds of rows per time, which a comparison sort ordered. |
+| A code cache per channel for strings that are not the routing key | Their hash lookups were 1.3% of mix 2, the exchange's largest item. |
+
+The exchange was 13.3% and 14.5% of the profiles of mixes 5 and 2 on 8 tasks at 0fdf4f70, where the planner still opened needless routings, and
+9.0% of mix 1 on 2 tasks at d8adfb2f. No method exceeds 1.1%. Three channels and one regrouping of ten columns have a roofline of about 130 ns,
+by the unit costs above.
+
+Not tried: packing a row once for all channels, and evaluating filters before the secondary exchanges so that they carry one mask in place of five columns.

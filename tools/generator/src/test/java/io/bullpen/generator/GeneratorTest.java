@@ -249,7 +249,7 @@ class GeneratorTest {
     void refusesInvalidOptions() {
         assertThatThrownBy(() -> Schedule.ofPaced(0, ofSeconds(1)))
                 .hasMessage("The rate is 0; use a value from 1 to 100000000");
-        assertThatThrownBy(() -> Layout.parse("random")).hasMessageContaining("[scattered, keyed, by-venue]");
+        assertThatThrownBy(() -> Layout.parse("random")).hasMessageContaining("[scattered, keyed, by-venue, uneven]");
         assertThatThrownBy(() -> SymbolMix.of(List.of("A", "A"))).hasMessageContaining("\"A\" occurs twice");
         schedule = Schedule.ofPaced(1, ofSeconds(1));
         assertThatThrownBy(() -> createOptions(new Parallelism(0, 2, 1))).hasMessageContaining("no start time");

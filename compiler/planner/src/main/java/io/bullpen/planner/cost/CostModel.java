@@ -8,6 +8,8 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
+import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +23,10 @@ import java.util.function.ToDoubleFunction;
  * because a rescaling may bring those shares together. journal/cost-model.md gives the origin of each constant.
  */
 public final class CostModel {
-    private static final double DECODE_NANOS = 70;
+    /** Reading one column of a record, in a binary format and in JSON. */
+    private static final double DECODE_NANOS = 10;
+
+    private static final double JSON_DECODE_NANOS = 28;
     private static final double FILTER_NANOS = 3;
     private static final double JOIN_NANOS = 15;
     /** Decoding and gathering a column after an exchange, and testing it once for all filters. */
@@ -159,7 +164,8 @@ public final class CostModel {
     private double estimateRowNanos(PhysicalNode node) {
         boolean reusing = reusingNodeIds.contains(node.id());
         return switch (node.operator()) {
-            case PhysicalOperator.Scan _ -> DECODE_NANOS;
+            case PhysicalOperator.Scan(StreamTable table) ->
+                table.columns().size() * (table.format() == DataFormat.JSON ? JSON_DECODE_NANOS : DECODE_NANOS);
             case PhysicalOperator.LookupJoin _ when !reusing -> JOIN_NANOS;
             case PhysicalOperator.RowWise _, PhysicalOperator.RowNumber _ ->
                 FILTER_NANOS + newColumnCountsByNodeId.getOrDefault(node.id(), 0L) * FILTERED_COLUMN_NANOS;
