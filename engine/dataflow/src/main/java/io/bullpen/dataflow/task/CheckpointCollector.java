@@ -20,15 +20,17 @@ import org.slf4j.LoggerFactory;
 final class CheckpointCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointCollector.class);
 
-    private final TaskContext context;
+    private final TaskLinks links;
+    private final Scope scope;
     private final CheckpointStore store;
     private final SortedMap<Integer, CheckpointPart> partsByTask = new TreeMap<>();
     private final Set<Integer> tasksWithCommittedOutput = new HashSet<>();
     private final CheckpointTimer timer;
     private TaskStatus.@Nullable CheckpointStatus lastComplete;
 
-    CheckpointCollector(TaskContext context, CheckpointStore store, CheckpointTimer timer) {
-        this.context = context;
+    CheckpointCollector(TaskLinks links, Scope scope, CheckpointStore store, CheckpointTimer timer) {
+        this.links = links;
+        this.scope = scope;
         this.store = store;
         this.timer = timer;
     }
@@ -36,25 +38,24 @@ final class CheckpointCollector {
     /** Takes the part of this task, or of the subtree of one of its children. */
     void onPart(int task, CheckpointPart part) {
         partsByTask.put(task, part);
-        if (context.id().index() == TaskContext.SEQUENCER_TASK) {
+        if (links.isSequencerTask()) {
             tryCompleteCheckpoint();
         } else if (coversSubtree(partsByTask.keySet())) {
             CheckpointPart subtree = takeCombinedPart();
-            context.scope()
-                    .whenDone(
-                            store.writeIndexFile(subtree.taskStates()),
-                            file -> context.sendMessage(TaskContext.SEQUENCER_TASK, subtree.withIndexFile(file)));
+            scope.whenDone(
+                    store.writeIndexFile(subtree.taskStates()),
+                    file -> links.sendMessage(TaskLinks.SEQUENCER_TASK, subtree.withIndexFile(file)));
         }
     }
 
     /** Takes the report of this task, or of the subtree of one of its children. */
     void onOutputCommitted(int task) {
         tasksWithCommittedOutput.add(task);
-        if (context.id().index() == TaskContext.SEQUENCER_TASK) {
+        if (links.isSequencerTask()) {
             tryCompleteCheckpoint();
         } else if (coversSubtree(tasksWithCommittedOutput)) {
             tasksWithCommittedOutput.clear();
-            context.sendMessage(TaskContext.SEQUENCER_TASK, new TaskMessage.OutputCommitted());
+            links.sendMessage(TaskLinks.SEQUENCER_TASK, new TaskMessage.OutputCommitted());
         }
     }
 
@@ -63,7 +64,7 @@ final class CheckpointCollector {
     }
 
     private boolean coversSubtree(Set<Integer> senders) {
-        return senders.size() > context.children().size();
+        return senders.size() > links.getChildCount();
     }
 
     private CheckpointPart takeCombinedPart() {
@@ -81,7 +82,7 @@ final class CheckpointCollector {
         CheckpointPart whole = takeCombinedPart();
         Position position = timer.getPosition();
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
-        Scope scope = context.scope();
+
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
             timer.completeCheckpoint();
             LOGGER.debug(

@@ -8,8 +8,11 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
@@ -23,22 +26,24 @@ final class CheckpointReader {
     /** Is small, because a short delta keeps its whole page after the snapshots around it have been superseded. */
     private static final int PAGE_BYTES = 32 << 10;
 
-    private final TaskContext context;
+    private final Scope scope;
+    private final PageStore pages;
     private final LogReader reader;
     private final String topic;
 
-    private CheckpointReader(TaskContext context, LogReader reader, String topic) {
-        this.context = context;
+    private CheckpointReader(Scope scope, PageStore pages, LogReader reader, String topic) {
+        this.scope = scope;
+        this.pages = pages;
         this.reader = reader;
         this.topic = topic;
     }
 
     /** Returns the contents of the files that {@code task} wrote to {@code topic} for {@code checkpoint}. */
     static CompletableFuture<StoredState> readTaskState(
-            TaskContext context, String topic, Checkpoint checkpoint, int task) {
-        LogReader reader = context.host().getLog().openReader();
-        context.scope().addCloseAction(reader::close);
-        CheckpointReader files = new CheckpointReader(context, reader, topic);
+            LogService log, Scope scope, PageStore pages, String topic, Checkpoint checkpoint, int task) {
+        LogReader reader = log.openReader();
+        scope.addCloseAction(reader::close);
+        CheckpointReader files = new CheckpointReader(scope, pages, reader, topic);
         return files.listFiles(checkpoint, task).thenCompose(files::readFiles).whenComplete((_, _) -> reader.close());
     }
 
@@ -66,7 +71,7 @@ final class CheckpointReader {
         CompletableFuture<Void> previous = CompletableFuture.allOf();
         for (Checkpoint.StateFile file : files) {
             previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, contents)))
-                    .thenRunAsync(contents::finishFile, context.scope());
+                    .thenRunAsync(contents::finishFile, scope);
         }
         return previous.thenApply(_ -> contents);
     }
@@ -75,7 +80,7 @@ final class CheckpointReader {
         for (ByteReader source = new ByteReader(part); source.getRemaining() > 0; ) {
             byte[] bytes = source.readBytes(Math.min(PAGE_BYTES, source.getRemaining()))
                     .copyBytes();
-            contents.addPage(context.pages().addPage(ByteSlice.of(bytes)));
+            contents.addPage(pages.addPage(ByteSlice.of(bytes)));
         }
     }
 
@@ -91,7 +96,7 @@ final class CheckpointReader {
                 partConsumer.accept(payload.toSlice());
             }
         };
-        return PartitionScanner.scanRange(reader, context.scope(), partition, file.offsets(), file.byteCount(), visitor)
+        return PartitionScanner.scanRange(reader, scope, partition, file.offsets(), file.byteCount(), visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
                 .thenRun(() -> {

@@ -98,7 +98,8 @@ public final class CheckpointStore {
         int lastKeyGroup = KeyGroups.getFirst(context.id().index() + 1, context.getTaskCount()) - 1;
         return Futures.collectAll(IntStream.rangeClosed(
                         KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
-                .mapToObj(task -> CheckpointReader.readTaskState(context, sourceTopic, checkpoint, task))
+                .mapToObj(task -> CheckpointReader.readTaskState(
+                        context.host().getLog(), context.scope(), context.pages(), sourceTopic, checkpoint, task))
                 .toList());
     }
 

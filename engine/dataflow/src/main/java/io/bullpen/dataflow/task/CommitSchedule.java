@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.data.Position;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Spaces a writer's commits as widely as the latency target allows, because most of a commit's cost does not depend on
@@ -39,12 +40,17 @@ final class CommitSchedule {
     /** Returns the time from which the finished steps between {@code start} and {@code end} are committed. */
     long getStepDueMillis(Position start, Position end) {
         // The results of windows take longest to compute, and a schedule that follows them needs no more commits.
-        boolean followsWindows = getIntervalMillis() < 1000 && Sequencer.passesWholeSecond(start, end);
+        boolean followsWindows = getIntervalMillis() < 1000 && passesWholeSecond(start, end);
         return followsWindows ? lastStartMillis : lastStartMillis + getIntervalMillis();
     }
 
     /** Returns the time from which side outputs no longer wait for a step to share their commit. */
     long getSideOutputDueMillis() {
         return lastStartMillis + targetMillis + stepIntervalMillis;
+    }
+
+    /** Most windows end at whole seconds. Their results are the largest to commit, so they do not wait for the interval. */
+    static boolean passesWholeSecond(Position start, Position end) {
+        return TimeUnit.NANOSECONDS.toSeconds(end.timeNanos()) > TimeUnit.NANOSECONDS.toSeconds(start.timeNanos());
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
@@ -16,15 +17,19 @@ import java.util.stream.IntStream;
 
 /** Addresses the output of a stage, and drops the encoded rows that an earlier generation committed. */
 final class OutputRouter {
-    private final TaskContext context;
+    private final int taskIndex;
+    private final Generation generation;
+    private final long maxStepBytes;
     private final OutputPositions committed;
 
     /** The writer of each output, from the error output on. Deriving one walks the query's plan. */
     private final Map<Integer, int[]> writersByQuery = new HashMap<>();
 
-    OutputRouter(TaskContext context) {
-        this.context = context;
-        committed = context.generation().recovery().outputs();
+    OutputRouter(int taskIndex, Generation generation, long maxStepBytes) {
+        this.taskIndex = taskIndex;
+        this.generation = generation;
+        this.maxStepBytes = maxStepBytes;
+        committed = generation.recovery().outputs();
     }
 
     /** Returns what this task has to send of {@code output}, of the step up to {@code end}. */
@@ -32,8 +37,7 @@ final class OutputRouter {
         if (writersByQuery.size() > catalog.queries().size()) {
             writersByQuery.keySet().retainAll(catalog.queries().keySet());
         }
-        var outgoing = new OutgoingParcels(
-                context.id().index(), output.messages(), context.getSettings().maxStepBytes());
+        var outgoing = new OutgoingParcels(taskIndex, output.messages(), maxStepBytes);
         for (PagedChunk chunk : output.chunks()) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
@@ -54,7 +58,8 @@ final class OutputRouter {
         return writersByQuery.computeIfAbsent(
                 query.id(),
                 _ -> IntStream.range(StandingQuery.ERROR_OUTPUT, query.partitionCount())
-                        .map(output -> query.getWriterTask(output, context.getTaskCount()))
+                        .map(output ->
+                                query.getWriterTask(output, generation.tasks().size()))
                         .toArray());
     }
 }

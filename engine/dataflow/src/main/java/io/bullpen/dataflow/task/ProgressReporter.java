@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.environment.Scope;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the progress of a task with that of its subtree, and passes on each change. */
 final class ProgressReporter {
-    private final TaskContext context;
+    private final TaskLinks links;
+    private final Scope scope;
     private final Consumer<TaskMessage.Progress> receiver;
     private final Map<Integer, TaskMessage.Progress> progressByTask = new HashMap<>();
     private final Set<Integer> scheduledDelays = new HashSet<>();
@@ -19,12 +21,12 @@ final class ProgressReporter {
 
     private TaskMessage.@Nullable Progress reported;
 
-    ProgressReporter(TaskContext context, Consumer<TaskMessage.Progress> receiver) {
-        this.context = context;
+    ProgressReporter(TaskLinks links, Scope scope, int stepIntervalMillis, Consumer<TaskMessage.Progress> receiver) {
+        this.links = links;
+        this.scope = scope;
         this.receiver = receiver;
-        boolean inner = context.id().index() != TaskContext.SEQUENCER_TASK
-                && !context.children().isEmpty();
-        watermarkDelayMillis = inner ? context.getStepIntervalMillis() / 4 : 0;
+        boolean inner = !links.isSequencerTask() && links.getChildCount() > 0;
+        watermarkDelayMillis = inner ? stepIntervalMillis / 4 : 0;
     }
 
     /** Takes the progress of this task, or of the subtree of one of its children. */
@@ -42,8 +44,8 @@ final class ProgressReporter {
 
     /** One report covers all messages that are queued until it is due. */
     private void scheduleReport(int delayMillis) {
-        if (progressByTask.size() > context.children().size() && scheduledDelays.add(delayMillis)) {
-            context.scope().schedule(delayMillis, () -> {
+        if (progressByTask.size() > links.getChildCount() && scheduledDelays.add(delayMillis)) {
+            scope.schedule(delayMillis, () -> {
                 scheduledDelays.remove(delayMillis);
                 sendReport();
             });

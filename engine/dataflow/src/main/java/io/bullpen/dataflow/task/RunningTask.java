@@ -41,29 +41,28 @@ final class RunningTask {
         reader = new SourceReader(context, catalog.getStream(context.dataflow().table()), sink, this::onProgress);
         runner = new StepRunner(context, catalog, reader, sink, store, this::onProgress);
         CheckpointTimer timer = new CheckpointTimer(context.scope(), start);
-        checkpoints = new CheckpointCollector(context, store, timer);
-        sequencer = context.id().index() == TaskContext.SEQUENCER_TASK
+        checkpoints = new CheckpointCollector(context.links(), context.scope(), store, timer);
+        sequencer = context.links().isSequencerTask()
                 ? new Sequencer(
                         context.scope(),
                         context.dataflow(),
                         context.getSettings(),
                         context.getStepIntervalMillis(),
                         timer,
-                        context::announceMessage)
+                        context.links()::announceMessage)
                 : null;
         reporter = new ProgressReporter(
-                context,
-                sequencer != null
-                        ? sequencer::onProgress
-                        : progress -> context.sendMessage(
-                                context.grid().getParent(context.id().index()), progress));
-        stateMonitor = new StateMonitor(context);
+                context.links(),
+                context.scope(),
+                context.getStepIntervalMillis(),
+                sequencer != null ? sequencer::onProgress : context.links()::sendToParent);
+        stateMonitor = new StateMonitor(context.getSettings(), context.scope(), context.pages());
         rowBudget = RowBudget.getInitialRows(context.getSettings());
     }
 
     void start(Catalog catalog, List<StoredState> stateFiles) {
         runner.restoreState(stateFiles);
-        context.sendToChildren(new TaskMessage.ProgressRequest());
+        context.links().sendToChildren(new TaskMessage.ProgressRequest());
         if (sequencer != null) {
             sequencer.start();
         }
@@ -90,7 +89,7 @@ final class RunningTask {
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
             case TaskMessage.StepStart start -> {
-                context.sendToChildren(start);
+                context.links().sendToChildren(start);
                 announcedStep = start.step();
                 rowBudget = start.nextRowBudget();
                 reader.getBuffer().onStepAnnounced(start.end());
@@ -123,6 +122,7 @@ final class RunningTask {
         runner.measureState(stateMonitor);
         Map<TaskMetric, Long> metrics = new EnumMap<>(context.metrics());
         metrics.putAll(sink.getMetrics());
+        metrics.putAll(context.links().getMetrics());
         metrics.put(TaskMetric.FETCH_WAIT_MILLIS, reader.getFetchWaitMillis());
         metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
         metrics.put(TaskMetric.BUFFERED_BYTES, reader.getBuffer().getBufferedBytes());

@@ -167,15 +167,12 @@ final class Sequencer {
         Position boundary = findNextBoundary(progress.firstRowNanos());
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
-        } else if (backlogged || passesWholeSecond(lastEnd, limit) || scope.getElapsedMillis() >= nextStepMillis) {
+        } else if (backlogged
+                || CommitSchedule.passesWholeSecond(lastEnd, limit)
+                || scope.getElapsedMillis() >= nextStepMillis) {
             // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
             startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
         }
-    }
-
-    /** Most windows end at whole seconds. Their results are the largest to commit, so they do not wait for the interval. */
-    static boolean passesWholeSecond(Position start, Position end) {
-        return TimeUnit.NANOSECONDS.toSeconds(end.timeNanos()) > TimeUnit.NANOSECONDS.toSeconds(start.timeNanos());
     }
 
     private Position findNextBoundary(long firstRowNanos) {

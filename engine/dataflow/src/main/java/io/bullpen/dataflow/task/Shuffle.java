@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * tasks, so no receiver has more than two in transit.
  */
 final class Shuffle {
-    private final TaskContext context;
+    private final TaskLinks links;
     private final TaskGrid grid;
     private final Consumer<TaskMessage.Bundle> receiver;
     private final List<Integer> relaysByColumn;
@@ -29,11 +29,11 @@ final class Shuffle {
     private record Hop(long step, int stage, int round, boolean relayed) {}
 
     /** Passes {@code receiver} one bundle per step, stage and round, with everything that all tasks have sent to this one. */
-    Shuffle(TaskContext context, Consumer<TaskMessage.Bundle> receiver) {
-        this.context = context;
+    Shuffle(TaskLinks links, Consumer<TaskMessage.Bundle> receiver) {
+        this.links = links;
         this.receiver = receiver;
-        grid = context.grid();
-        int task = context.id().index();
+        grid = links.getGrid();
+        int task = links.getTaskIndex();
         relaysByColumn = IntStream.range(0, grid.columnCount())
                 .mapToObj(column -> grid.findRelay(task, column))
                 .toList();
@@ -82,11 +82,10 @@ final class Shuffle {
         for (int index = 0; index < neighbors.size(); index++) {
             var bundle = new TaskMessage.Bundle(
                     hop.step(), hop.stage(), hop.round(), hop.relayed(), continued, parcelsByNeighbor.get(index));
-            if (neighbors.get(index) == context.id().index()) {
+            if (neighbors.get(index) == links.getTaskIndex()) {
                 onBundle(bundle);
             } else {
-                context.addToMetric(TaskMetric.EXCHANGE_BYTES, Parcel.countBytes(bundle.parcels()));
-                context.sendMessage(neighbors.get(index), bundle);
+                links.sendMessage(neighbors.get(index), bundle);
             }
         }
     }

@@ -2,6 +2,8 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.Scope;
 
 /**
  * Measures the state of a task's graph. That visits every operator of every query, so the interval between two
@@ -14,31 +16,35 @@ final class StateMonitor {
     /** The disk also takes the state files during a restore, and the results when a window ends. */
     private static final int DISK_BYTES_PER_STATE_BYTE = 3;
 
-    private final TaskContext context;
+    private final TaskSettings settings;
+    private final Scope scope;
+    private final PageStore pages;
     private long dueMillis = Long.MIN_VALUE;
     private long stateBytes;
     private QueryDiagnostics diagnostics = QueryDiagnostics.EMPTY;
 
-    StateMonitor(TaskContext context) {
-        this.context = context;
+    StateMonitor(TaskSettings settings, Scope scope, PageStore pages) {
+        this.settings = settings;
+        this.scope = scope;
+        this.pages = pages;
     }
 
     void measureIfDue(TaskGraph graph, Catalog catalog) {
         graph.reconcileMemory();
-        long startMillis = context.scope().getElapsedMillis();
+        long startMillis = scope.getElapsedMillis();
         if (startMillis < dueMillis) {
             return;
         }
         stateBytes = graph.getRetainedBytes();
-        diagnostics = QueryDiagnostics.inspectGraph(graph, catalog, context.getSettings());
-        long costMillis = context.scope().getElapsedMillis() - startMillis;
+        diagnostics = QueryDiagnostics.inspectGraph(graph, catalog, settings);
+        long costMillis = scope.getElapsedMillis() - startMillis;
         dueMillis = startMillis + Math.min(INTERVAL_TO_COST_RATIO * costMillis, MAX_INTERVAL_MILLIS);
     }
 
     /** Returns a thread's share of the state that the worker can hold. */
     long measureLimitBytes() {
-        TaskSettings settings = context.getSettings();
-        long diskBytes = context.pages().measureDiskShareBytes() / DISK_BYTES_PER_STATE_BYTE;
+
+        long diskBytes = pages.measureDiskShareBytes() / DISK_BYTES_PER_STATE_BYTE;
         return Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes() + diskBytes);
     }
 

@@ -57,14 +57,16 @@ final class StepRunner {
         this.sink = sink;
         this.store = store;
         this.progressListener = progressListener;
-        outputRouter = new OutputRouter(context);
+        outputRouter = new OutputRouter(
+                context.id().index(),
+                context.generation(),
+                context.getSettings().maxStepBytes());
         graphs = new GraphSwitcher(context, store, this::scheduleRun);
 
         announcedEnd = context.getCheckpoint().position();
-        finishedReplayPoints = context.id().index() == TaskContext.SEQUENCER_TASK
-                ? context.getCheckpoint().replayPoints()
-                : List.of();
-        shuffle = new Shuffle(context, this::onStageInput);
+        finishedReplayPoints =
+                context.links().isSequencerTask() ? context.getCheckpoint().replayPoints() : List.of();
+        shuffle = new Shuffle(context.links(), this::onStageInput);
     }
 
     void restoreState(List<StoredState> filesByTask) {
@@ -231,13 +233,13 @@ final class StepRunner {
     }
 
     private void reportCheckpoint(PendingStep step, CompletableFuture<Void> outputCommitted) {
-        int collector = context.grid().getRowStart(context.id().index());
+        int collector = context.links().getGrid().getRowStart(context.id().index());
         List<SourcePoint> replayPoints = step.getReplayPoints();
         Scope scope = context.scope();
         scope.whenDone(
                 store.writeFile(finishedStep, step.getState()),
-                files -> context.sendMessage(collector, CheckpointPart.ofTask(replayPoints, files)));
-        scope.whenDone(outputCommitted, _ -> context.sendMessage(collector, new TaskMessage.OutputCommitted()));
+                files -> context.links().sendMessage(collector, CheckpointPart.ofTask(replayPoints, files)));
+        scope.whenDone(outputCommitted, _ -> context.links().sendMessage(collector, new TaskMessage.OutputCommitted()));
     }
 
     private TaskGraph getGraph() {

@@ -38,16 +38,14 @@ public final class Task {
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
         scope = new Scope(thread, failure -> host.reportFailure(id, failure));
         Generation generation = Objects.requireNonNull(dataflow.generation());
-        TaskGrid grid =
-                TaskGrid.of(generation.tasks().size(), host.getSettings().maxSingleRowTasks());
+
         PageStore pages = host.openPageStore();
         scope.addCloseAction(pages::close);
         context = new TaskContext(
                 id,
                 dataflow,
                 generation,
-                grid,
-                grid.listChildren(id.index()),
+                new TaskLinks(id, generation, host),
                 host,
                 scope,
                 pages,
