@@ -2,7 +2,6 @@ package io.bullpen.exchange;
 
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.KeyTable;
-import io.bullpen.session.rows.OrderedRows;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
