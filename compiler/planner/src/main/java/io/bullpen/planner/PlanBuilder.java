@@ -44,11 +44,6 @@ final class PlanBuilder {
                 .sorted(Comparator.comparingInt(StandingQuery::id))
                 .map(query -> new Remainder(scan, SegmentCache.getSegments(choices.applyTo(query))))
                 .toList();
-        for (Remainder remainder : remainders) {
-            if (remainder.segments.getFirst() instanceof Segment.Aggregate aggregate) {
-                builder.windowPlanner.expectAggregate(aggregate);
-            }
-        }
         while (!remainders.isEmpty()) {
             remainders = builder.addNextSegments(remainders);
         }

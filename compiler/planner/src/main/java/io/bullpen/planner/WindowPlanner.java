@@ -30,7 +30,6 @@ final class WindowPlanner {
     private static final Comparator<PlanNode> BY_CONSUMER_COUNT = Comparator.comparingInt(PlanNode::countConsumers);
 
     private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
-    private final SignatureKeys signatures = new SignatureKeys();
     private final Map<String, SharedPane> panesById = new HashMap<>();
 
     /** The panes from which other aggregations may be derived, by their keys and then by the rows that they cover. */
@@ -54,11 +53,6 @@ final class WindowPlanner {
             remaining.joins().forEach(join -> known.addAll(RowPipeline.listColumns(join)));
             return coarseKeys.stream().allMatch(key -> RowPipeline.isDetermined(key, known));
         }
-    }
-
-    /** Announces an aggregation of source rows, before any is added. */
-    void expectAggregate(Segment.Aggregate segment) {
-        signatures.addAggregate(segment);
     }
 
     /** Adds {@code segment} after {@code source}, and returns the node that emits its windows. */
@@ -89,8 +83,7 @@ final class WindowPlanner {
 
     private Partials addPartials(PlanNode source, Segment.Aggregate segment) {
         Optional<PaneMatch> existing = segment.twoPhase() ? findClosestPane(source, segment) : Optional.empty();
-        PaneMatch match = existing.or(() -> signatures.findKeys(segment).map(keys -> addSignaturePane(source, segment, keys)))
-                .orElseGet(() -> aggregateRows(source, segment));
+        PaneMatch match = existing.orElseGet(() -> aggregateRows(source, segment));
         Partials partials = match.addRemainingOperators();
         if (match.keys.equals(segment.keys())) {
             return partials;
@@ -125,13 +118,6 @@ final class WindowPlanner {
                 .min(Comparator.comparing((PaneMatch match) -> !match.keys.equals(segment.keys()))
                         .thenComparingInt(match -> match.remaining.joins().size())
                         .thenComparingInt(match -> match.keys.keys().size()));
-    }
-
-    private PaneMatch addSignaturePane(PlanNode source, Segment.Aggregate segment, GroupKeys keys) {
-        RowPipeline pipeline = segment.input().pipeline();
-        var joins = new RowPipeline(List.of(), pipeline.joins(), List.of());
-        PlanNode rows = chooseLocation(source, joins, segment.input().placement()).addPipeline(joins);
-        return new PaneMatch(addPane(rows, keys, null), keys, new RowPipeline(List.of(), List.of(), pipeline.conjuncts()));
     }
 
     private PaneMatch aggregateRows(PlanNode source, Segment.Aggregate segment) {
