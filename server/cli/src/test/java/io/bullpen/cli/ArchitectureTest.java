@@ -25,12 +25,13 @@ class ArchitectureTest {
         slices().matching("io.bullpen.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
-    @Test
-    void keepsCommandPackagesFreeOfCycles() {
+    @ParameterizedTest
+    @CsvSource({"cli", "session"})
+    void keepsPackagesFreeOfCycles(String module) {
         slices().matching("io.bullpen.(**)")
                 .should()
                 .beFreeOfCycles()
-                .check(CLASSES.that(JavaClass.Predicates.resideInAPackage("io.bullpen.cli..")));
+                .check(CLASSES.that(JavaClass.Predicates.resideInAnyPackage(listPackages(module))));
     }
 
     @Test

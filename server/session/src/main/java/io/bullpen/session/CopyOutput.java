@@ -2,6 +2,7 @@ package io.bullpen.session;
 
 import io.bullpen.data.Column;
 import io.bullpen.session.rows.CopyFormat;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.CopyOptions;
 import java.util.List;
 import java.util.Optional;

@@ -2,6 +2,7 @@ package io.bullpen.session;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.value.ResultCursor;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 

@@ -8,6 +8,7 @@ import io.bullpen.session.status.ObjectDescription;
 import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.system.SessionContext;
 import io.bullpen.session.system.SystemCatalog;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;

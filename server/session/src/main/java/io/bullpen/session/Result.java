@@ -1,5 +1,6 @@
 package io.bullpen.session;
 
+import io.bullpen.session.value.ResultCursor;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

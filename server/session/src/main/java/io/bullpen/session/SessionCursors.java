@@ -3,6 +3,7 @@ package io.bullpen.session;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -4,7 +4,8 @@
  *
  * <pre>
  * SqlEngine - ClientSession -+- change: catalog transactions - source: the tails of topics
- *                            +- rows: COPY, INSERT, UPDATE, DELETE and SELECT on reference tables
+ *                            +- rows: COPY, INSERT, UPDATE and DELETE on reference tables
+ *                            +- select: SELECT over stored rows - read: result topics and previews
  *                            +- system: pg_catalog and information_schema
  *                            '- status: SHOW, DESCRIBE and EXPLAIN
  * </pre>

@@ -11,6 +11,7 @@ import io.bullpen.dataflow.task.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;

@@ -5,7 +5,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.session.ResultCursor;
+import io.bullpen.session.value.ResultCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

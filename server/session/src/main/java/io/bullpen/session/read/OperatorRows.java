@@ -17,7 +17,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
-import io.bullpen.session.ResultCursor;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
-import io.bullpen.session.ResultCursor;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ValueText;
 import java.util.List;
 import java.util.Optional;

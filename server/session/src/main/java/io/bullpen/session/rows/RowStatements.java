@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.session.value.ResultTable;
+import io.bullpen.session.value.RowEvaluator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.binder.QueryTranslator;

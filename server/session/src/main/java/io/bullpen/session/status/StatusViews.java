@@ -199,7 +199,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
     }
 
     /** Formats {@code timeNanos}, or returns {@code infinityText} for {@code Long.MIN_VALUE}. */
-    static String formatTime(long timeNanos, String infinityText) {
+    public static String formatTime(long timeNanos, String infinityText) {
         return timeNanos == Long.MIN_VALUE ? infinityText : ValueText.formatTimestamp(timeNanos);
     }
 }

@@ -1,4 +1,4 @@
-package io.bullpen.session;
+package io.bullpen.session.value;
 
 import java.util.Iterator;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.bullpen.session.status;
+package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
@@ -12,6 +12,8 @@ import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.change.QueryDraft;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.lookup.PlanningContexts;
+import io.bullpen.session.status.DataflowProgress;
+import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.Statement;
 import java.util.ArrayList;
@@ -23,17 +25,17 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** {@code EXPLAIN}: the planner's text, one row per line. */
-public final class QueryExplanation {
+final class QueryExplanation {
     private static final String COLUMN_NAME = "QUERY PLAN";
     private static final String UNNAMED_QUERY = "unnamed";
 
-    public static final List<Column> COLUMNS =
+    static final List<Column> COLUMNS =
             ResultTable.ofLines(COLUMN_NAME, List.of()).columns();
 
     private QueryExplanation() {}
 
     /** Explains the plan that {@code CREATE QUERY} would choose now. */
-    public static ResultTable explainSelect(
+    static ResultTable explainSelect(
             ClusterControl control, Catalog catalog, Statement.Explain statement, LogicalPlan plan) {
         PlanningContext context = PlanningContexts.forNewQuery(control, catalog, plan);
         QueryDraft draft = QueryDraft.planQuery(UNNAMED_QUERY, statement.query(), statement.options(), plan, context);
@@ -45,12 +47,12 @@ public final class QueryExplanation {
                         .toList());
     }
 
-    public static ResultTable explainQuery(ClusterControl control, Catalog catalog, QueryEntry entry) {
+    static ResultTable explainQuery(ClusterControl control, Catalog catalog, QueryEntry entry) {
         return ResultTable.ofLines(COLUMN_NAME, explainPlan(control, catalog, entry, List.of()));
     }
 
     /** Explains {@code entry} with the counters of its operators, of which {@code profiles} has one map per task that answered. */
-    public static ResultTable analyzeQuery(
+    static ResultTable analyzeQuery(
             ClusterControl control, Catalog catalog, QueryEntry entry, List<Map<String, OperatorProfile>> profiles) {
         List<String> lines = new ArrayList<>(explainPlan(control, catalog, entry, profiles));
         lines.add("Profiled tasks: " + profiles.size());

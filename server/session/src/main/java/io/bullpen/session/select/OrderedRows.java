@@ -1,9 +1,9 @@
-package io.bullpen.session.rows;
+package io.bullpen.session.select;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.session.ResultCursor;
-import io.bullpen.session.rows.RowOrder.KeyedRow;
+import io.bullpen.session.select.RowOrder.KeyedRow;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;

@@ -1,12 +1,13 @@
-package io.bullpen.session.rows;
+package io.bullpen.session.select;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.session.ResultCursor;
-import io.bullpen.session.rows.RowOrder.KeyedRow;
+import io.bullpen.session.select.RowOrder.KeyedRow;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
+import io.bullpen.session.value.RowEvaluator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

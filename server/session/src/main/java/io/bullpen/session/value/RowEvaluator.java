@@ -1,11 +1,10 @@
-package io.bullpen.session.rows;
+package io.bullpen.session.value;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.session.value.ResultTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,14 +14,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates expressions over boxed rows with the workers' expression engine, so both compute the same values. */
-final class RowEvaluator {
+public final class RowEvaluator {
     /** The input of constant expressions: one row without columns. */
-    static final ResultTable SINGLE_ROW = new ResultTable(List.of(), List.of(List.of()));
+    public static final ResultTable SINGLE_ROW = new ResultTable(List.of(), List.of(List.of()));
 
     private RowEvaluator() {}
 
     /** Returns the values of {@code expressions} for each row. An evaluation error fails the statement. */
-    static List<List<@Nullable Object>> evaluateRows(ResultTable input, List<Expression> expressions) {
+    public static List<List<@Nullable Object>> evaluateRows(ResultTable input, List<Expression> expressions) {
         Map<String, Vector> vectorsByName = new HashMap<>();
         ExpressionScope scope = new ExpressionScope(
                 column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())));
@@ -43,7 +42,7 @@ final class RowEvaluator {
         return results;
     }
 
-    static ResultTable filterRows(ResultTable input, Expression predicate) {
+    public static ResultTable filterRows(ResultTable input, Expression predicate) {
         List<List<@Nullable Object>> matches = evaluateRows(input, List.of(predicate));
         return new ResultTable(
                 input.columns(),

@@ -1,13 +1,14 @@
-package io.bullpen.session.rows;
+package io.bullpen.session.select;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.session.ResultCursor;
 import io.bullpen.session.read.OperatorRows;
+import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
+import io.bullpen.session.value.RowEvaluator;
 import io.bullpen.sql.BoundedQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,8 @@
-package io.bullpen.session.rows;
+package io.bullpen.session.select;
 
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.session.value.ResultTable;
+import io.bullpen.session.value.RowEvaluator;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
