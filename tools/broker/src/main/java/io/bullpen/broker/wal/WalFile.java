@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.LogSegment;
@@ -29,6 +30,8 @@ final class WalFile {
 
     /** The position of this file's first entry for each segment. */
     private final Map<LogSegment, Integer> firstPositions = new LinkedHashMap<>();
+
+    private volatile long byteCount;
 
     /** Kafka ignores unknown files in its log {@code directory}, but refuses unknown subdirectories. */
     WalFile(Path directory, long number) throws IOException {
@@ -60,15 +63,21 @@ final class WalFile {
         }
         output.flush();
         channel.force(/* metaData= */ false);
+        byteCount = channel.position();
     }
 
-    long getByteCount() throws IOException {
-        return channel.position();
+    long getByteCount() {
+        return byteCount;
     }
 
-    /** Makes the entries durable in their segments. Kafka's recovery rebuilds their indexes. */
-    void syncSegments() throws IOException {
+    /**
+     * Makes the entries durable in their segments, whose indexes Kafka's recovery rebuilds. Before each segment, it calls
+     * {@code progressListener} with the fraction that is done.
+     */
+    void syncSegments(DoubleConsumer progressListener) throws IOException {
+        int syncedCount = 0;
         for (var entry : firstPositions.entrySet()) {
+            progressListener.accept((double) syncedCount++ / firstPositions.size());
             var records = entry.getKey().log();
             try {
                 records.channel().force(/* metaData= */ false);

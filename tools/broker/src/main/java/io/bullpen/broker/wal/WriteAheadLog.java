@@ -12,6 +12,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -28,11 +30,14 @@ final class WriteAheadLog implements AutoCloseable {
     /** An append blocks while this much waits for the disk. */
     private static final int MAX_QUEUED_BYTES = 32 << 20;
 
+    private static final long CHECKPOINT_PAUSE_NANOS = 50_000_000;
+
     private final Path directory;
     private final LogDirFailureChannel failureChannel;
     private final Consumer<Set<TopicPartition>> syncListener;
     private final BlockingQueue<Append> queue = new LinkedBlockingQueue<>();
     private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES, /* fair= */ true);
+    private final AtomicInteger checkpointWaiterCount = new AtomicInteger();
     private final ExecutorService writer = createExecutor("wal-writer");
     private final ExecutorService checkpointer = createExecutor("wal-checkpoint");
 
@@ -69,8 +74,10 @@ final class WriteAheadLog implements AutoCloseable {
 
     /** Returns when no write-ahead file contains an earlier append. */
     void awaitCheckpoint() {
+        checkpointWaiterCount.incrementAndGet();
         submitAction(writer, this::startCheckpoint).join();
         submitAction(checkpointer, () -> {}).join();
+        checkpointWaiterCount.decrementAndGet();
     }
 
     @Override
@@ -101,13 +108,21 @@ final class WriteAheadLog implements AutoCloseable {
     private void startCheckpoint() throws IOException {
         lastCheckpoint.join();
         WalFile previous = file;
-        file = previous.createSuccessor();
+        WalFile successor = previous.createSuccessor();
+        file = successor;
         lastCheckpoint = submitAction(checkpointer, () -> {
-            previous.syncSegments();
+            previous.syncSegments(progress -> paceCheckpoint(progress, successor));
             // Kafka closes the segments of a failed directory, which then look deleted.
             checkDirectoryOnline();
             previous.deleteFile();
         });
+    }
+
+    /** Spreads a checkpoint over most of the time in which {@code successor} fills, so that it does not saturate the disk. */
+    private void paceCheckpoint(double progress, WalFile successor) {
+        if (checkpointWaiterCount.get() == 0 && successor.getByteCount() < progress * MAX_FILE_BYTES * 3 / 4) {
+            LockSupport.parkNanos(CHECKPOINT_PAUSE_NANOS);
+        }
     }
 
     private CompletableFuture<Void> submitAction(ExecutorService executor, IoAction action) {
