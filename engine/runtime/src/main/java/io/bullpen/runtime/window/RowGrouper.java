@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 
 /** Finds the group of each input row from its key and time, and passes the rows to the aggregates. */
 final class RowGrouper {
-
     private final PaneTable table;
     private final AggregateTable.Input input;
     private final BoundColumns keyColumns;

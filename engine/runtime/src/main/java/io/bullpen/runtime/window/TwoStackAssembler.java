@@ -27,7 +27,6 @@ import java.util.function.IntPredicate;
  * The panes themselves never change, and all state here is derived from them, so snapshots omit it.
  */
 final class TwoStackAssembler extends HopAssembler {
-
     private final AggregateTable aggregates;
 
     /** The oldest suffix is first. */

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A direct-mapped cache of the IDs of single-word values. A hit replaces the several passes of a key table. */
 final class ValueIdCache {
-    private static final int SLOT_COUNT = 512;
+    private static final int SLOT_BITS = 10;
+    private static final int SLOT_COUNT = 1 << SLOT_BITS;
+    private static final long GOLDEN_RATIO = 0x9E37_79B9_7F4A_7C15L;
 
     private final long[] words = new long[SLOT_COUNT];
 
@@ -41,8 +43,8 @@ final class ValueIdCache {
         Arrays.fill(entries, 0);
     }
 
-    /** Consecutive numbers and dictionary codes do not collide. */
+    /** Fibonacci hashing spreads consecutive numbers evenly, and also scaled decimals, whose low bits are all 0. */
     private static int getSlot(long word) {
-        return (int) word & (SLOT_COUNT - 1);
+        return (int) ((word * GOLDEN_RATIO) >>> (Long.SIZE - SLOT_BITS));
     }
 }
