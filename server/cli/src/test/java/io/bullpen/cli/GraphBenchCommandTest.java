@@ -16,7 +16,7 @@ class GraphBenchCommandTest {
     }
 
     private static String runBenchmark(String workload, String options) {
-        String common = "bench-graph --workload ../" + workload + " --rate 5000 --warm-up-seconds 1 --seconds 5 ";
+        String common = "bench-graph --workload ../../" + workload + " --rate 5000 --warm-up-seconds 1 --seconds 5 ";
         return CommandResult.runCommand((common + options).split(" ", -1))
                 .assertSuccess()
                 .lines()
