@@ -35,7 +35,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private final List<BufferPool.Borrower> activeBorrowers = new ArrayList<>();
     private final Map<Expression, ScopeColumn> columns = new HashMap<>();
     private final Map<Object, Object> sharedObjects = new HashMap<>();
-    private final Map<Expression, PredicateGroup> openGroups = new HashMap<>();
+    private final Map<GroupKey, PredicateGroup> openGroups = new HashMap<>();
     private FilteredRows origin;
     private BatchConsumer[] consumers = {};
     private long batchNumber;
@@ -46,6 +46,8 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         DISTINCT_STRINGS,
         ESTIMATES
     }
+
+    private record GroupKey(Class<? extends PredicateGroup> groupClass, Expression operand) {}
 
     /** Creates a scope in which {@code source} resolves the columns. */
     public ExpressionScope(InputBinder source) {
@@ -140,13 +142,18 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         RowFilter filter = new ColumnFilter(this, predicate, /* predicate= */ true, errorListener);
         ColumnReference column = findOnlyStringColumn(predicate);
         if (column != null) {
-            return findOpenGroup(column, () -> new StringPredicates(this, bindDistinctStrings(column)))
+            return findOpenGroup(new GroupKey(StringPredicates.class, column), () -> new StringPredicates(this, bindDistinctStrings(column)))
+                    .bindPredicate(predicate, filter);
+        }
+        if (predicate instanceof Call call && MembershipPredicates.supportsPredicate(call)) {
+            Expression operand = call.arguments().getFirst();
+            return findOpenGroup(new GroupKey(MembershipPredicates.class, operand), () -> new MembershipPredicates(this, operand))
                     .bindPredicate(predicate, filter);
         }
         ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
         return threshold == null
                 ? filter
-                : findOpenGroup(threshold.operand(), () -> new ThresholdPredicates(this, threshold.operand()))
+                : findOpenGroup(new GroupKey(ThresholdPredicates.class, threshold.operand()), () -> new ThresholdPredicates(this, threshold.operand()))
                         .bindPredicate(predicate, filter);
     }
 
@@ -216,8 +223,8 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         return column;
     }
 
-    private PredicateGroup findOpenGroup(Expression operand, Supplier<PredicateGroup> factory) {
-        return openGroups.compute(operand, (_, group) -> group == null || group.isFull() ? factory.get() : group);
+    private PredicateGroup findOpenGroup(GroupKey key, Supplier<PredicateGroup> factory) {
+        return openGroups.compute(key, (_, group) -> group == null || group.isFull() ? factory.get() : group);
     }
 
     private DistinctStrings bindDistinctStrings(ColumnReference column) {

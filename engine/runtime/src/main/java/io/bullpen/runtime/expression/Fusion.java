@@ -226,7 +226,7 @@ final class Fusion {
         return expression.type().kind() == TypeKind.DOUBLE;
     }
 
-    private static boolean isInteger(SqlType type) {
+    static boolean isInteger(SqlType type) {
         return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
     }
 

@@ -52,11 +52,12 @@ public final class MagnitudeBounds {
         return (double) bits + 1;
     }
 
+    /** Compares only the upper halves of the words, because AVX2 has no maximum of longs. */
     private static double computeDoubleBound(long[] words, int rowCount) {
-        long largest = 0;
+        int largest = 0;
         for (int row = 0; row < rowCount; row++) {
-            largest = Math.max(largest, words[row] & Long.MAX_VALUE);
+            largest = Math.max(largest, (int) (words[row] >>> Integer.SIZE) & Integer.MAX_VALUE);
         }
-        return Double.longBitsToDouble(largest);
+        return Double.longBitsToDouble(((long) largest << Integer.SIZE) | 0xFFFF_FFFFL);
     }
 }

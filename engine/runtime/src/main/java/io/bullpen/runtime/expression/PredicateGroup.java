@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * Up to 64 predicates that one lookup decides. A row's <em>signature</em> has a bit for each predicate that is TRUE, and
  * transposing the signatures of 64 rows gives one word of every predicate's mask.
  */
-abstract sealed class PredicateGroup permits StringPredicates, ThresholdPredicates {
+abstract sealed class PredicateGroup permits MembershipPredicates, StringPredicates, ThresholdPredicates {
     final ExpressionScope scope;
     private final Supplier<Masks> maskBuffer;
     private final Supplier<Boolean> hasMasks;
@@ -55,6 +55,16 @@ abstract sealed class PredicateGroup permits StringPredicates, ThresholdPredicat
                 fallback.filterRows(mask);
             }
         };
+    }
+
+    /** Completes {@link #computeSignatures} for predicates that are never TRUE where {@code operand} is NULL. */
+    static void clearMarkedRows(Vector operand, int firstRow, int count, long[] signatures) {
+        if (operand.hasMarks()) {
+            byte[] marks = operand.useMarks();
+            for (int i = 0; i < count; i++) {
+                signatures[i] &= (marks[firstRow + i] - 1) >> 31;
+            }
+        }
     }
 
     private boolean tryComputeMasks() {

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
@@ -12,13 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression of a scope. Its column, and each fact about that column, is computed at most once per batch. */
 final class ScopeColumn implements ColumnReader {
-    /** Consumers that together need fewer rows than one in this many do not cause the whole column to be computed. */
-    private static final int MIN_ROWS_PER_SPARSE_ROW = 4;
+    /** Consumers that together need at most this share of the rows do not cause the whole column to be computed. */
+    private static final double MAX_SPARSE_SHARE = 0.25;
+
+    /** Replaces {@link #MAX_SPARSE_SHARE} for a decimal kernel, which costs far more per row than gathering its arguments. */
+    private static final double MAX_SPARSE_SHARE_OF_DECIMAL_KERNEL = 0.8;
 
     private final ExpressionScope scope;
     private final Expression expression;
     private final ColumnReader source;
     private final boolean sourceSkipsRows;
+    private final double maxSparseShare;
     private final BufferPool.Borrower borrower;
     private final Supplier<RowMask> maskBuffer;
     private @Nullable SubsetEvaluator subsetEvaluator;
@@ -41,6 +46,8 @@ final class ScopeColumn implements ColumnReader {
         this.source = source;
         this.borrower = borrower;
         sourceSkipsRows = source.canSkipRows();
+        maxSparseShare = source instanceof KernelReader && expression.type().kind() == TypeKind.DECIMAL
+                ? MAX_SPARSE_SHARE_OF_DECIMAL_KERNEL : MAX_SPARSE_SHARE;
         maskBuffer = scope.getBorrower().bindBuffer(RowMask.class, RowMask::new);
     }
 
@@ -86,7 +93,7 @@ final class ScopeColumn implements ColumnReader {
             previousBatchDense = dense;
         }
         requestedRowCount += count;
-        dense = requestedRowCount * MIN_ROWS_PER_SPARSE_ROW > scope.getRowCount();
+        dense = requestedRowCount > maxSparseShare * scope.getRowCount();
         return dense || previousBatchDense || columnBatchNumber == requestBatchNumber || !canSkipRows();
     }
 

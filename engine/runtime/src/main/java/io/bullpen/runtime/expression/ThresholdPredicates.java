@@ -20,6 +20,9 @@ final class ThresholdPredicates extends PredicateGroup {
     /** With fewer predicates, their own vectorized loops cost less than the search. */
     private static final int MIN_PREDICATE_COUNT = 5;
 
+    /** Thresholds that are closer together than this need no search, because a table of all keys fits the L1 cache. */
+    private static final int MAX_TABLE_SPAN = 1024;
+
     private final ScopeColumn operand;
     private final boolean comparesDoubles;
 
@@ -32,6 +35,9 @@ final class ThresholdPredicates extends PredicateGroup {
     private long[] intervalStarts = {};
 
     private long[] intervalSignatures = {};
+
+    /** The signature of each key from the one below the lowest threshold to the highest. Is empty if there are too many. */
+    private long[] signatureTable = {};
 
     /**
      * A predicate that is TRUE exactly for the values whose keys are at or above {@code key}, or exactly for the others.
@@ -81,6 +87,7 @@ final class ThresholdPredicates extends PredicateGroup {
             Arrays.fill(intervalSignatures, index, length, intervalSignatures[index - 1] ^ flip.getValue());
             index++;
         }
+        signatureTable = createSignatureTable();
     }
 
     @Override
@@ -91,6 +98,39 @@ final class ThresholdPredicates extends PredicateGroup {
     @Override
     void computeSignatures(int firstRow, int count, long[] signatures) {
         Vector values = operand.read();
+        if (signatureTable.length > 0 && !values.isWide()) {
+            lookUpSignatures(values.getWords(), firstRow, count, signatures);
+        } else {
+            searchSignatures(values, firstRow, count, signatures);
+        }
+        clearMarkedRows(values, firstRow, count, signatures);
+    }
+
+    private long[] createSignatureTable() {
+        long lowestKey = flippedBitsByKey.firstKey();
+        long span = flippedBitsByKey.lastKey() - lowestKey;
+        if (comparesDoubles || lowestKey == Long.MIN_VALUE || Long.compareUnsigned(span, MAX_TABLE_SPAN) >= 0) {
+            return new long[0];
+        }
+        long[] table = new long[(int) span + 2];
+        table[0] = lowestSignature;
+        flippedBitsByKey.forEach((key, bits) -> table[(int) (key - lowestKey) + 1] = bits);
+        for (int index = 1; index < table.length; index++) {
+            table[index] ^= table[index - 1];
+        }
+        return table;
+    }
+
+    private void lookUpSignatures(long[] words, int firstRow, int count, long[] signatures) {
+        long[] table = signatureTable;
+        long firstKey = intervalStarts[1] - 1;
+        long lastKey = firstKey + table.length - 1;
+        for (int i = 0; i < count; i++) {
+            signatures[i] = table[(int) (Math.clamp(words[firstRow + i], firstKey, lastKey) - firstKey)];
+        }
+    }
+
+    private void searchSignatures(Vector values, int firstRow, int count, long[] signatures) {
         long[] words = values.getWords();
         long[] starts = intervalStarts;
         // All rows take one step of the search at a time, so that their loads overlap.
@@ -107,7 +147,7 @@ final class ThresholdPredicates extends PredicateGroup {
             signatures[i] = high == words[firstRow + i] >> 63 ? signatures[i] : outerInterval;
         }
         for (int i = 0; i < count; i++) {
-            signatures[i] = intervalSignatures[(int) signatures[i]] & ((values.getMark(firstRow + i) - 1) >> 31);
+            signatures[i] = intervalSignatures[(int) signatures[i]];
         }
     }
 }

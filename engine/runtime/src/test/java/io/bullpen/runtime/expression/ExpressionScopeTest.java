@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpressionScopeTest {
     private static final List<ColumnReference> COLUMNS = RandomExpressions.COLUMNS;
@@ -175,6 +176,47 @@ class ExpressionScopeTest {
                     .as("%s / %s, %s", rows[row])
                     .isEqualTo(evaluator.evaluateRow(rows[row]));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, -20, 1L << 40, Long.MAX_VALUE - 39})
+    void decidesManyListsAndCloseThresholdsTogether(long lowestValue) {
+        Random random = new Random(lowestValue);
+        ColumnReference column = new ColumnReference("number", SqlType.BIGINT);
+        List<ScalarFunction> functions = List.of(ScalarFunction.IN, ScalarFunction.EQUAL, ScalarFunction.LESS, ScalarFunction.GREATER);
+        List<Expression> predicates = IntStream.range(0, 160)
+                .mapToObj(index -> functions.get(index % functions.size()))
+                .<Expression>map(function -> {
+                    Stream<Expression> constants = random.longs(function == ScalarFunction.IN ? 12 : 1, 0, 35)
+                            .mapToObj(offset -> Literal.of(lowestValue + offset, SqlType.BIGINT));
+                    return new Call(function, Stream.concat(Stream.of(column), constants).toList(), SqlType.BOOLEAN);
+                })
+                .toList();
+        ScopeFixture numbers = new ScopeFixture(List.of(column));
+        Map<Integer, Object> errors = new HashMap<>();
+        List<RowFilter> filters = predicates.stream()
+                .map(predicate -> numbers.getScope().bindPredicate(predicate, errors::put))
+                .toList();
+        var evaluators = new Interpreter(List.of("number")).bindExpressions(predicates);
+        for (int runLength : new int[] {1, 150}) {
+            Object[][] rows = random.longs(3000 / runLength, -5, 45)
+                    .mapToObj(offset -> new Object[] {random.nextInt(8) == 0 ? null : lowestValue + offset})
+                    .flatMap(row -> Collections.nCopies(runLength, row).stream())
+                    .toArray(Object[][]::new);
+            numbers.sendBatch(rows);
+            for (int i = 0; i < filters.size(); i++) {
+                RowMask mask = new RowMask();
+                mask.selectAll(rows.length);
+                filters.get(i).filterRows(mask);
+                var evaluator = evaluators.get(i);
+                assertThat(IntStream.range(0, rows.length).filter(mask::containsRow).toArray())
+                        .as("%s", predicates.get(i))
+                        .isEqualTo(IntStream.range(0, rows.length)
+                                .filter(row -> Boolean.TRUE.equals(evaluator.evaluateRow(rows[row])))
+                                .toArray());
+            }
+        }
+        assertThat(errors).isEmpty();
     }
 
     @Test
