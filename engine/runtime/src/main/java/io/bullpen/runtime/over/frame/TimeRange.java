@@ -7,11 +7,17 @@ import io.bullpen.runtime.over.history.RingList;
 import io.bullpen.runtime.over.history.RunCursor;
 import io.bullpen.runtime.over.key.KeyRecords;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** The sizes of the RANGE frames of one length in the current block, without the peers that follow each row. */
 public final class TimeRange {
     private static final int MAX_PREFETCHED_COUNT = 64;
+    private static final int MIN_LONG_RUN_LENGTH = 16;
+
+    /** The number of times that {@link #searchLongRun} compares with each row. */
+    private static final int LOOKAHEAD_COUNT = 4;
 
     private final long precedingNanos;
     private final ArgumentValues times;
@@ -26,6 +32,7 @@ public final class TimeRange {
         int[] sizes = {};
         int[] previousSizes = {};
         int[] lastSizes = {};
+        long[] leavingTimes = {};
     }
 
     TimeRange(long precedingNanos, ArgumentValues times) {
@@ -75,16 +82,61 @@ public final class TimeRange {
             int start = runs.getStart(run) - borrowed.previousSizes[run];
             int end = runs.getEnd(run);
             maxSize = Math.max(maxSize, end - start);
-            // Each iteration advances either the start or the row, without a branch, because they alternate at random.
-            for (int row = runs.getStart(run); row < end; ) {
-                long elapsedNanos = blockTimes[row] - cursor.getWord(start);
-                int expiredBit = (int) (((precedingNanos - elapsedNanos) | elapsedNanos) >>> 63);
-                sizes[row] = row + 1 - start;
-                start += expiredBit;
-                row += 1 - expiredBit;
+            if (runs.getLength(run) >= MIN_LONG_RUN_LENGTH && hasSmallSpan(cursor.getWord(start), blockTimes[end - 1])) {
+                searchLongRun(copyLeavingTimes(cursor, start, end), start, runs.getStart(run), end, blockTimes, sizes);
+            } else {
+                searchShortRun(cursor, start, runs.getStart(run), end, blockTimes, sizes);
             }
-            borrowed.lastSizes[run] = end - start;
-            records.setField(runs.getKeyId(run), lastSizeField, end - start);
+            borrowed.lastSizes[run] = sizes[end - 1];
+            records.setField(runs.getKeyId(run), lastSizeField, sizes[end - 1]);
+        }
+    }
+
+    /** Each iteration advances either the start or the row, without a branch, because they alternate at random. */
+    private void searchShortRun(RunCursor cursor, int firstStart, int firstRow, int endRow, long[] blockTimes, int[] sizes) {
+        int start = firstStart;
+        for (int row = firstRow; row < endRow; ) {
+            long elapsedNanos = blockTimes[row] - cursor.getWord(start);
+            int expiredBit = (int) (((precedingNanos - elapsedNanos) | elapsedNanos) >>> 63);
+            sizes[row] = row + 1 - start;
+            start += expiredBit;
+            row += 1 - expiredBit;
+        }
+    }
+
+    /** Returns true if no difference of two times in {@code [firstTime, lastTime]}, plus {@code precedingNanos}, overflows. */
+    private boolean hasSmallSpan(long firstTime, long lastTime) {
+        long spanNanos = lastTime - firstTime;
+        return (spanNanos | (spanNanos + precedingNanos)) >= 0;
+    }
+
+    /** Returns the times from the position {@code start} that leave a frame of the run, and at least {@link #LOOKAHEAD_COUNT} that stay. */
+    private long[] copyLeavingTimes(RunCursor cursor, int start, int endRow) {
+        long lastTime = cursor.getWord(endRow - 1);
+        int end = start;
+        while (lastTime - cursor.getWord(end) > precedingNanos) {
+            end = Math.min(end + MIN_LONG_RUN_LENGTH, endRow - 1);
+        }
+        int count = end - start;
+        Buffers borrowed = buffers.get();
+        borrowed.leavingTimes = LongArrays.grow(borrowed.leavingTimes, count + LOOKAHEAD_COUNT, 0);
+        cursor.copyWords(start, count, borrowed.leavingTimes);
+        Arrays.fill(borrowed.leavingTimes, count, count + LOOKAHEAD_COUNT, lastTime);
+        return borrowed.leavingTimes;
+    }
+
+    /** A row waits for one group of independent loads, where {@link #searchShortRun} has two dependent ones on average. */
+    private void searchLongRun(long[] leavingTimes, int firstStart, int firstRow, int endRow, long[] blockTimes, int[] sizes) {
+        int expiredCount = 0;
+        for (int row = firstRow; row < endRow; row++) {
+            long startTime = blockTimes[row] - precedingNanos;
+            while (leavingTimes[expiredCount + LOOKAHEAD_COUNT - 1] - startTime < 0) {
+                expiredCount += LOOKAHEAD_COUNT;
+            }
+            expiredCount += (int) (((leavingTimes[expiredCount] - startTime) >>> 63)
+                    + ((leavingTimes[expiredCount + 1] - startTime) >>> 63)
+                    + ((leavingTimes[expiredCount + 2] - startTime) >>> 63));
+            sizes[row] = row + 1 - firstStart - expiredCount;
         }
     }
 

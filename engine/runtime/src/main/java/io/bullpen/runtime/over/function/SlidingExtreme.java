@@ -37,6 +37,7 @@ final class SlidingExtreme extends FrameFunction {
     private static final int ENTRY_WORDS = 2;
     private static final int DISTANCE = 1;
     private static final int ARRAY_HEADER_BYTES = 16;
+    private static final int CHUNK_LENGTH = 128;
     /** Reading a smaller frame again costs less than loading its state. */
     private static final int MIN_TRACKED_SIZE = 16;
 
@@ -47,6 +48,7 @@ final class SlidingExtreme extends FrameFunction {
 
     private final Supplier<ValueArray> extremeBuffer;
     private final Supplier<Vector> resultBuffer;
+    private final long[] chunkWords = new long[CHUNK_LENGTH];
     private long[][] states = {};
     private long[] untrackedState = {0, 0, 0, ValueArray.NULL_WORD, 0};
     private long stateBytes;
@@ -80,7 +82,7 @@ final class SlidingExtreme extends FrameFunction {
         RunCursor cursor = frames.createCursor();
         for (int run = 0; run < runs.getCount(); run++) {
             cursor.seekRun(run);
-            computeRun(runs, run, cursor, sizes, extremes.getWords());
+            computeRun(runs, run, cursor, frames.getValues().getWords(), sizes, extremes.getWords());
         }
         stateBytes += measureStates(runs);
         Vector results = resultBuffer.get();
@@ -99,7 +101,7 @@ final class SlidingExtreme extends FrameFunction {
         return stateBytes + (long) states.length * Integer.BYTES;
     }
 
-    private void computeRun(KeyRuns runs, int run, RunCursor cursor, int[] sizes, long[] extremes) {
+    private void computeRun(KeyRuns runs, int run, RunCursor cursor, long[] words, int[] sizes, long[] extremes) {
         int keyId = runs.getKeyId(run);
         int end = runs.getEnd(run);
         long[] tracked = findState(keyId);
@@ -118,7 +120,7 @@ final class SlidingExtreme extends FrameFunction {
             while (state[top + DISTANCE] > frontEnd - start) {
                 top -= ENTRY_WORDS;
             }
-            backRank = Math.max(backRank, toRank(cursor.getWord(row)));
+            backRank = Math.max(backRank, toRank(words[row]));
             extremes[row] = toWord(Math.max(backRank, state[top]));
         }
         state[BACK_RANK] = backRank;
@@ -141,18 +143,28 @@ final class SlidingExtreme extends FrameFunction {
         long[] result = state;
         int top = BOTTOM;
         long topRank = ValueArray.NULL_WORD;
-        for (int position = end - 1; position >= start; position--) {
-            long rank = toRank(cursor.getWord(position));
-            if (rank > topRank) {
-                topRank = rank;
+        for (int chunkEnd = end; chunkEnd > start; chunkEnd -= CHUNK_LENGTH) {
+            int count = Math.min(CHUNK_LENGTH, chunkEnd - start);
+            cursor.copyWords(chunkEnd - count, count, chunkWords);
+            for (int i = findGreaterRank(count, topRank); i >= 0; i = findGreaterRank(i, topRank)) {
+                topRank = toRank(chunkWords[i]);
                 top += ENTRY_WORDS;
                 result = LongArrays.grow(result, top + ENTRY_WORDS);
-                result[top] = rank;
-                result[top + DISTANCE] = (long) end - position;
+                result[top] = topRank;
+                result[top + DISTANCE] = (long) end - (chunkEnd - count + i);
             }
         }
         result[TOP] = top;
         return result;
+    }
+
+    /** Returns the last index below {@code end} of {@code chunkWords} whose rank exceeds {@code rank}, or -1. */
+    private int findGreaterRank(int end, long rank) {
+        int index = end - 1;
+        while (index >= 0 && toRank(chunkWords[index]) <= rank) {
+            index--;
+        }
+        return index;
     }
 
     private long toRank(long word) {

@@ -50,6 +50,17 @@ final class RingLane {
         return wide ? wideWords[address] : widenWord(narrowWords[address]);
     }
 
+    /** Copies {@code count} consecutive words from {@code address} to {@code target}, from {@code index}. */
+    void loadWords(int address, int count, long[] target, int index) {
+        if (wide) {
+            System.arraycopy(wideWords, address, target, index, count);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            target[index + i] = widenWord(narrowWords[address + i]);
+        }
+    }
+
     /** Copies the word of each entry to its index in {@code target}. */
     void loadEntries(RingEntries entries, long[] target) {
         prefetchEntries(entries, PREFETCH_STRIDE);

@@ -56,6 +56,20 @@ public final class RunCursor {
         }
     }
 
+    /** Copies the low words of {@code count} values from {@code position} to the start of {@code target}. */
+    public void copyWords(int position, int count, long[] target) {
+        int retainedCount = Math.clamp(runStart - (long) position, 0, count);
+        if (retainedCount > 0) {
+            int address = getAddress(position);
+            int unwrappedCount = Math.min(retainedCount, firstAddress + capacity - address);
+            words.loadWords(address, unwrappedCount, target, 0);
+            words.loadWords(firstAddress, retainedCount - unwrappedCount, target, unwrappedCount);
+        }
+        if (retainedCount < count) {
+            System.arraycopy(blockWords, position + retainedCount, target, retainedCount, count - retainedCount);
+        }
+    }
+
     private long getLeadingWord(int position) {
         return position >= runStart ? blockLeadingWords[position] : leadingWords.getWord(getAddress(position));
     }
