@@ -142,18 +142,24 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         RowFilter filter = new ColumnFilter(this, predicate, /* predicate= */ true, errorListener);
         ColumnReference column = findOnlyStringColumn(predicate);
         if (column != null) {
-            return findOpenGroup(new GroupKey(StringPredicates.class, column), () -> new StringPredicates(this, bindDistinctStrings(column)))
+            return findOpenGroup(
+                            new GroupKey(StringPredicates.class, column),
+                            () -> new StringPredicates(this, bindDistinctStrings(column)))
                     .bindPredicate(predicate, filter);
         }
         if (predicate instanceof Call call && MembershipPredicates.supportsPredicate(call)) {
             Expression operand = call.arguments().getFirst();
-            return findOpenGroup(new GroupKey(MembershipPredicates.class, operand), () -> new MembershipPredicates(this, operand))
+            return findOpenGroup(
+                            new GroupKey(MembershipPredicates.class, operand),
+                            () -> new MembershipPredicates(this, operand))
                     .bindPredicate(predicate, filter);
         }
         ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
         return threshold == null
                 ? filter
-                : findOpenGroup(new GroupKey(ThresholdPredicates.class, threshold.operand()), () -> new ThresholdPredicates(this, threshold.operand()))
+                : findOpenGroup(
+                                new GroupKey(ThresholdPredicates.class, threshold.operand()),
+                                () -> new ThresholdPredicates(this, threshold.operand()))
                         .bindPredicate(predicate, filter);
     }
 

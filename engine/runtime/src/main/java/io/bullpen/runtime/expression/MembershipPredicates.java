@@ -5,11 +5,11 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
-import java.util.List;
 import io.bullpen.runtime.Runs;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
 
 /** Tests of one integer expression against constants, by {@code =} or {@code IN}. One hash lookup finds a value's signature. */
 final class MembershipPredicates extends PredicateGroup {

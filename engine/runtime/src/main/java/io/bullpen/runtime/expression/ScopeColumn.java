@@ -47,7 +47,8 @@ final class ScopeColumn implements ColumnReader {
         this.borrower = borrower;
         sourceSkipsRows = source.canSkipRows();
         maxSparseShare = source instanceof KernelReader && expression.type().kind() == TypeKind.DECIMAL
-                ? MAX_SPARSE_SHARE_OF_DECIMAL_KERNEL : MAX_SPARSE_SHARE;
+                ? MAX_SPARSE_SHARE_OF_DECIMAL_KERNEL
+                : MAX_SPARSE_SHARE;
         maskBuffer = scope.getBorrower().bindBuffer(RowMask.class, RowMask::new);
     }
 

@@ -15,7 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Comparisons of one expression with constants. One binary search finds a value's signature. */
+/** Comparisons of one expression with constants. One binary search or table lookup finds a value's signature. */
 final class ThresholdPredicates extends PredicateGroup {
     /** With fewer predicates, their own vectorized loops cost less than the search. */
     private static final int MIN_PREDICATE_COUNT = 5;

@@ -183,13 +183,17 @@ class ExpressionScopeTest {
     void decidesManyListsAndCloseThresholdsTogether(long lowestValue) {
         Random random = new Random(lowestValue);
         ColumnReference column = new ColumnReference("number", SqlType.BIGINT);
-        List<ScalarFunction> functions = List.of(ScalarFunction.IN, ScalarFunction.EQUAL, ScalarFunction.LESS, ScalarFunction.GREATER);
+        List<ScalarFunction> functions =
+                List.of(ScalarFunction.IN, ScalarFunction.EQUAL, ScalarFunction.LESS, ScalarFunction.GREATER);
         List<Expression> predicates = IntStream.range(0, 160)
                 .mapToObj(index -> functions.get(index % functions.size()))
                 .<Expression>map(function -> {
                     Stream<Expression> constants = random.longs(function == ScalarFunction.IN ? 12 : 1, 0, 35)
                             .mapToObj(offset -> Literal.of(lowestValue + offset, SqlType.BIGINT));
-                    return new Call(function, Stream.concat(Stream.of(column), constants).toList(), SqlType.BOOLEAN);
+                    return new Call(
+                            function,
+                            Stream.concat(Stream.of(column), constants).toList(),
+                            SqlType.BOOLEAN);
                 })
                 .toList();
         ScopeFixture numbers = new ScopeFixture(List.of(column));
@@ -209,7 +213,9 @@ class ExpressionScopeTest {
                 mask.selectAll(rows.length);
                 filters.get(i).filterRows(mask);
                 var evaluator = evaluators.get(i);
-                assertThat(IntStream.range(0, rows.length).filter(mask::containsRow).toArray())
+                assertThat(IntStream.range(0, rows.length)
+                                .filter(mask::containsRow)
+                                .toArray())
                         .as("%s", predicates.get(i))
                         .isEqualTo(IntStream.range(0, rows.length)
                                 .filter(row -> Boolean.TRUE.equals(evaluator.evaluateRow(rows[row])))

@@ -82,7 +82,8 @@ public final class TimeRange {
             int start = runs.getStart(run) - borrowed.previousSizes[run];
             int end = runs.getEnd(run);
             maxSize = Math.max(maxSize, end - start);
-            if (runs.getLength(run) >= MIN_LONG_RUN_LENGTH && hasSmallSpan(cursor.getWord(start), blockTimes[end - 1])) {
+            if (runs.getLength(run) >= MIN_LONG_RUN_LENGTH
+                    && hasSmallSpan(cursor.getWord(start), blockTimes[end - 1])) {
                 searchLongRun(copyLeavingTimes(cursor, start, end), start, runs.getStart(run), end, blockTimes, sizes);
             } else {
                 searchShortRun(cursor, start, runs.getStart(run), end, blockTimes, sizes);
@@ -93,7 +94,8 @@ public final class TimeRange {
     }
 
     /** Each iteration advances either the start or the row, without a branch, because they alternate at random. */
-    private void searchShortRun(RunCursor cursor, int firstStart, int firstRow, int endRow, long[] blockTimes, int[] sizes) {
+    private void searchShortRun(
+            RunCursor cursor, int firstStart, int firstRow, int endRow, long[] blockTimes, int[] sizes) {
         int start = firstStart;
         for (int row = firstRow; row < endRow; ) {
             long elapsedNanos = blockTimes[row] - cursor.getWord(start);
@@ -126,7 +128,8 @@ public final class TimeRange {
     }
 
     /** A row waits for one group of independent loads, where {@link #searchShortRun} has two dependent ones on average. */
-    private void searchLongRun(long[] leavingTimes, int firstStart, int firstRow, int endRow, long[] blockTimes, int[] sizes) {
+    private void searchLongRun(
+            long[] leavingTimes, int firstStart, int firstRow, int endRow, long[] blockTimes, int[] sizes) {
         int expiredCount = 0;
         for (int row = firstRow; row < endRow; row++) {
             long startTime = blockTimes[row] - precedingNanos;

@@ -182,7 +182,8 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
             long[] lane = sums.reserveLane(digit, rowCount);
             int displacedIndex = 0;
             for (int run = 0; run < runs.getCount(); run++) {
-                // The rows of a run first fill the frame, then displace values of the history, and then those of the run.
+                // The rows of a run first fill the frame, then displace values of the history, and then those of the
+                // run.
                 int start = runs.getStart(run);
                 int fillEnd = start + Math.min(runs.getLength(run), rowLimit - frames.getPreviousSizes()[run]);
                 int historyEnd = start + Math.min(runs.getLength(run), rowLimit);
@@ -201,7 +202,13 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
 
     /** Writes the sums of rows that each displace {@code leaving[row + leavingOffset]}, and returns the last sum. */
     private static long slideSum(
-            long previousSum, long[] entering, int firstRow, int endRow, long[] leaving, int leavingOffset, long[] sums) {
+            long previousSum,
+            long[] entering,
+            int firstRow,
+            int endRow,
+            long[] leaving,
+            int leavingOffset,
+            long[] sums) {
         long sum = previousSum;
         for (int row = firstRow; row < endRow; row++) {
             sum += entering[row] - leaving[row + leavingOffset];
