@@ -1,0 +1,105 @@
+# The cost of a commit
+
+## Problem
+
+The default local cluster missed the 2 s promise: at 500,000 events/s, the worst p99 of the 300 standard queries was 5.9 s. Its
+broker had `flush.messages=1`, with which Kafka syncs a segment and its two indexes after each append, under the partition's
+lock, one partition after another. A commit appends records and then a marker to each partition, so one step of 300 queries
+needs up to 1,800 syncs. Writers committed after every step, and after every fetch with a late record.
+
+## Method
+
+`bullpen bench` ran against `cluster start` with no options on one VM with 8 AMD EPYC vCPUs, shared with the generator and the consumer.
+The disk was ext4 on a loop device, with 1.1 ms per sync and 313 MB/s. "Slow" limits it to 3,000 operations and 125 MiB per second.
+Each run measured only 25 s, after 30 s of warm-up, so not every run includes the end of a minute. Each verified a sample of
+its output. Each figure is one run, and the builds also differ by unrelated changes to operators.
+
+## Durability
+
+| design | disk | events/s | p50, ms | worst p99, ms | broker cores |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 8f81eaf | normal | 500,000 | 3,981 | 5,935 | 2.05 |
+| Kafka's syncs, spaced commits | normal | 500,000 | 5,527 | 8,415 | 1.97 |
+| Group commit, segments synced by 32 threads (d4d1208e, removed by 5024d5f8) | normal | 500,000 | 577 | 1,356 | 1.82 |
+| | slow | 200,000 | 1,245 | 2,002 | 1.18 |
+| Group commit through a write-ahead log (abdb23e7) | normal | 500,000 | 365 | 816 | 1.55 |
+| | slow | 200,000 | 335 | 1,178 | 1.33 |
+| The same with spread checkpoints (3f255db1, kept) | normal | 500,000 | 391, 349, 359 | **773, 731, 763** | 1.81, 1.57, 1.66 |
+| | slow | 200,000 | 310 | 1,328 | 1.37 |
+| | slow | 500,000 | 1,657 | **6,467** | 1.52 |
+
+Spacing alone gains nothing here, because commits already took longer than any interval.
+
+The log writes each byte twice. At 500,000 events/s that is about 110 MB/s, close to the slow disk's limit, which is the likely cause of
+the last row. Syncing large appends in their segments and logging only the small ones might remove that; it was not built.
+
+On the slow disk, six consecutive seconds had results above 900 ms, and the guess was a checkpoint's 370 syncs. With spread checkpoints
+only one second had, but its peak was higher. So that change is **not shown to improve the p99**.
+
+Decisions within the design:
+
+- **The high watermark waits for the sync**, as it would for a follower. Delaying only the responses would let a consumer read a
+  record that is then lost. `acks=1` does not wait for the high watermark, so it is treated as `acks=all`.
+- **Replay is physical**, and precedes Kafka's recovery. Appending the missing batches afterwards fails if a rolled segment has lost
+  its end while its successor exists, because Kafka does not notice that gap. In return, compaction waits for a checkpoint.
+- **A start after a crash syncs all logs.** Otherwise a killed process could leave records in the page cache that become
+  visible, and that a later power loss removes.
+- Kafka has no extension point for this. Three private fields are accessed by reflection, and `WriteAheadRecoveryTest` uses all three.
+
+### Power losses
+
+Each loss dropped the VM's unsynced writes. `DurabilityProbe` recorded what stock clients saw, and its history accumulates.
+
+| case | bytes that replay restored to two of its topics | records checked | lost |
+| --- | ---: | ---: | ---: |
+| Directory of 8f81eaf, opened by the new broker | 0 | 1,612 | 0 |
+| Defaults, with rolls and compaction | 6.6 MB | 6,500 | 0 |
+| No compaction | 6.2 MB | 10,212 | 0 |
+| Frequent compaction, 300 disk operations per second | 4.9 MB | 13,056 | 0 |
+| SIGKILL, restart, then a loss during a checkpoint | 0.2 MB | 18,020 | 0 |
+| New directory, during the spread checkpoint of a full file | 5.0 MB | 6,092 | 0 |
+| Control: new directory, `--sync false` | 0 | 2,844 | **640** |
+
+The first control never finished: the probe's consumer stalled, apparently at segments that had lost their end before an empty
+successor. It now counts the rest as lost. A whole cluster that 8f81eaf had created also lost power under the 300 queries. Its source
+segments had 0.5 MB before the replay and 19.1 MB after it, and 686,468 rows of 60 queries equalled the reference.
+
+## Spacing commits
+
+A fixed interval delays the results of windows, which are already the slowest, by a random part of it. So the schedule restarts at
+each whole second of event time. The interval shrinks as commits get slower, but has a floor, because more commits would slow a busy
+broker further. The shares of 60% and 20% were chosen by reasoning, and not tuned.
+
+With the write-ahead log at 500,000 events/s, a target of 250 ms gave 703 ms and 2.05 broker cores, against 816 ms and 1.55 for 1 s.
+So the target only bounds deliberate waiting: that machine cannot reach 250 ms.
+
+Two mistakes of the first version. It also delayed the steps of a backlog, whose rows are late already; a simulation test of partial
+commits found that. And the leader would have taken the waiting for load, and deferred merges, so its estimate now subtracts the interval.
+
+## Three brokers: the targets are missed
+
+The targets for all nodes together are 5 cores at 2M events/s and 3 at 250,000. These runs had one worker of four threads and logs in
+memory, on 32 vCPUs. The rows of each group ran side by side, except at 2M events/s, where each run measured 15 s.
+
+| case | broker cores | worker and coordinator | worst p99, ms |
+| --- | ---: | ---: | ---: |
+| 2M events/s, Avro: 8f81eaf | 10.43 | 2.86 | 663 |
+| spaced commits | 9.95 | 3.36 | 972 |
+| 250,000 events/s, JSON: 8f81eaf | 6.09 | 1.96 | 2,285 |
+| target of 0 s | 6.53 | 1.96 | 1,138 |
+| spaced commits | 6.05 | 2.07 | 2,399 |
+| 250,000 events/s, JSON: **the generator alone** | **4.37** | | |
+| spaced commits, one query consumed | 7.56 | 1.82 | |
+| spaced commits, followers wait up to 20 ms for 1 MiB | 5.02 | 1.74 | 1,004 |
+
+The assumption was that commits cause most of the brokers' fixed cost. **It is wrong for this feed**: spacing saves about half a core,
+which is within the noise, since removing the consumer appeared to add 1.5. The generator appends to 64 partitions every 5 ms, up to 38,400
+appends per second over three replicas, and that alone exceeds the target. The cause of the two peaks above 2 s was not examined.
+
+A profile of one of three brokers (8 vCPUs, JSON, while draining a backlog after a cold start, with a p99 of 13.9 s) had these shares:
+`write` to segments 25%, JIT compilation 17%, serving fetches 15%, network threads 14%, the followers' other work 8%, validation 6%.
+That run was the first to touch much of the VM's memory. 8f81eaf had 2.8 s later on the same VM, and the pair was not repeated there.
+
+Next to try: a longer linger in the generator, and waiting followers. The latter was not adopted from one noisy run, because it adds up to
+20 ms to every replicated write and makes idle followers poll. Not built: fewer partitions per commit, as each query has its own topic, and
+placing a writer's partitions on few brokers, as writers change with the task count and leaders with every failure.
