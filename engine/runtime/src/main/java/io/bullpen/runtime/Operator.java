@@ -29,4 +29,7 @@ public interface Operator extends BatchConsumer, StepListener {
     default long getLargestKeyBytes() {
         return 0;
     }
+
+/** Is the last call to an operator that another instance replaces. */
+default void releaseSharedState() {}
 }

@@ -13,8 +13,11 @@ public final class StringResults {
     private long totalBytes;
     private int dictionaryCount;
 
-    public void setMaxBytes(long maxBytes) {
-        this.maxBytes = maxBytes;
+    /** Forgets the vectors of the previous graph, and sets the limit for those of the next. */
+public void beginGraph(long newMaxBytes) {
+maxBytes = newMaxBytes;
+totalBytes = 0;
+dictionaryCount = 0;
     }
 
     public long getRetainedBytes() {

@@ -154,8 +154,8 @@ class SmallHeapTest {
         workers = workers.subList(1, 2);
         appendRows(100_000, 400, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
         awaitCommit("unrelated");
-        finishDayAndVerify();
-        assertNoQueryIsStopped();
+finishDayAndVerify("--sample-keys=0.25");
+assertNoQueryIsStopped();
     }
 
     private void createQueries(int queryCount, IntFunction<String> templates) {

@@ -83,7 +83,8 @@ abstract sealed class ManagedOperator<T extends Operator> implements Operator pe
 
     /** Continues with an empty instance, at the same point of the same step. */
     final void replaceInstance(SharedKeyTable newKeyTable) {
-        keyTable = newKeyTable;
+        instance.releaseSharedState();
+keyTable = newKeyTable;
         instance = factory.apply(keyTable);
         outputs.forEach((column, link) -> link.setReader(instance.bindOutput(column)));
         if (lastStep != null) {

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.task;
 
+import java.util.function.Function;
+import io.bullpen.dataflow.memory.Page;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteReader;
@@ -16,6 +18,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -25,6 +28,9 @@ final class CheckpointReader {
 
     /** Is small, because a short delta keeps its whole page after the snapshots around it have been superseded. */
     private static final int PAGE_BYTES = 32 << 10;
+
+/** A fetch takes at most this fraction of a thread's share of the memory. */
+private static final int FETCH_DIVISOR = 32;
 
     private final Scope scope;
     private final PageStore pages;
@@ -42,9 +48,14 @@ final class CheckpointReader {
     static CompletableFuture<StoredState> readTaskState(
             LogService log, Scope scope, PageStore pages, String topic, Checkpoint checkpoint, int task) {
         LogReader reader = log.openReader();
-        scope.addCloseAction(reader::close);
+        // The scope outlives the reader, and must not keep its buffers.
+List<LogReader> openReaders = new CopyOnWriteArrayList<>(List.of(reader));
+scope.addCloseAction(() -> openReaders.forEach(LogReader::close));
         CheckpointReader files = new CheckpointReader(scope, pages, reader, topic);
-        return files.listFiles(checkpoint, task).thenCompose(files::readFiles).whenComplete((_, _) -> reader.close());
+        return files.listFiles(checkpoint, task).thenCompose(files::readFiles).whenComplete((_, _) -> {
+openReaders.clear();
+reader.close();
+});
     }
 
     private CompletableFuture<List<Checkpoint.StateFile>> listFiles(Checkpoint checkpoint, int task) {
@@ -68,19 +79,22 @@ final class CheckpointReader {
 
     private CompletableFuture<StoredState> readFiles(List<Checkpoint.StateFile> files) {
         StoredState contents = new StoredState();
+// Large files go straight to the disk, and leave the memory to the operators that restore them.
+boolean large = files.stream().mapToLong(Checkpoint.StateFile::byteCount).sum() > pages.getReservation().getThreadShareBytes() / 2;
+Function<ByteSlice, Page> pageFactory = large ? pages::addColdPage : pages::addPage;
         CompletableFuture<Void> previous = CompletableFuture.allOf();
         for (Checkpoint.StateFile file : files) {
-            previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, contents)))
+            previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, pageFactory, contents)))
                     .thenRunAsync(contents::finishFile, scope);
         }
         return previous.thenApply(_ -> contents);
     }
 
-    private void addPages(ByteSlice part, StoredState contents) {
+    private static void addPages(ByteSlice part, Function<ByteSlice, Page> pageFactory, StoredState contents) {
         for (ByteReader source = new ByteReader(part); source.getRemaining() > 0; ) {
             byte[] bytes = source.readBytes(Math.min(PAGE_BYTES, source.getRemaining()))
                     .copyBytes();
-            contents.addPage(pages.addPage(ByteSlice.of(bytes)));
+            contents.addPage(pageFactory.apply(ByteSlice.of(bytes)));
         }
     }
 
@@ -96,7 +110,8 @@ final class CheckpointReader {
                 partConsumer.accept(payload.toSlice());
             }
         };
-        return PartitionScanner.scanRange(reader, scope, partition, file.offsets(), file.byteCount(), visitor)
+        long fetchBytes = Math.min(file.byteCount(), pages.getReservation().getThreadShareBytes() / FETCH_DIVISOR);
+return PartitionScanner.scanRange(reader, scope, partition, file.offsets(), fetchBytes, visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
                 .thenRun(() -> {

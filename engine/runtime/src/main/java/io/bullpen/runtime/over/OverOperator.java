@@ -126,7 +126,12 @@ public final class OverOperator implements StatefulOperator {
     }
 
     @Override
-    public KeyList listKeys() {
+public void releaseSharedState() {
+state.keys.releaseKeys();
+}
+
+@Override
+public KeyList listKeys() {
         return state.snapshots.listKeys();
     }
 

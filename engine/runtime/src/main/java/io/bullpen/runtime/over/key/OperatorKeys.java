@@ -137,13 +137,17 @@ public final class OperatorKeys {
         records.setField(keyId, rowCountField, getRowCount(keyId) + count);
     }
 
-    /** Returns the memory of the whole shared table. */
+    public void releaseKeys() {
+sharedKeys.get().removeUsedKeys(size());
+}
+
+/** Returns the memory of the whole shared table. */
     public long getTableBytes() {
         return subset.getTable().getRetainedBytes();
     }
 
     public long getRetainedBytes() {
-        return sharedKeys.get().getShareBytes(size()) + subset.getRetainedBytes() + records.getRetainedBytes();
+        return sharedKeys.get().getShareBytes(subset.getTable(), size()) + subset.getRetainedBytes() + records.getRetainedBytes();
     }
 
     private void translateIds(int[] ids, int count) {

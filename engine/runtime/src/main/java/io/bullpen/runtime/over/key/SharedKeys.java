@@ -62,7 +62,13 @@ final class SharedKeys {
         usedKeyCount += keyCount;
     }
 
-    KeyTable getTable() {
+    /** Notes that an operator was discarded. During a restore, the table can be replaced without waiting for a step. */
+void removeUsedKeys(int keyCount) {
+usedKeyCount -= keyCount;
+choosingTable |= currentStep == null;
+}
+
+KeyTable getTable() {
         if (choosingTable) {
             choosingTable = false;
             if (table.size() > MAX_KEYS_PER_USED_KEY * usedKeyCount && table.getRetainedBytes() > MIN_REPLACED_BYTES) {
@@ -77,11 +83,11 @@ final class SharedKeys {
         return batchRuns.get();
     }
 
-    /** Returns the share of the table's memory of an operator with {@code keyCount} keys. */
-    long getShareBytes(int keyCount) {
-        return table.getRetainedBytes()
+    /** Returns the share of the memory of {@code operatorTable} of an operator with {@code keyCount} keys. */
+    long getShareBytes(KeyTable operatorTable, int keyCount) {
+        return operatorTable.getRetainedBytes()
                 * keyCount
-                / Math.max(usedKeyCount, Math.max(table.size() / MAX_KEYS_PER_USED_KEY, keyCount + 1));
+                / Math.max(usedKeyCount, Math.max(operatorTable.size() / MAX_KEYS_PER_USED_KEY, keyCount + 1));
     }
 
     private KeyRuns findRuns() {

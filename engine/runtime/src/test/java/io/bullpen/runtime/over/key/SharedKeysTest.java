@@ -34,7 +34,7 @@ class SharedKeysTest {
         shared.registerOperator(createStep(0), largeTable, KEY_COUNT);
         shared.registerOperator(createStep(0), largeTable, KEY_COUNT);
         assertThat(shared.getTable()).isSameAs(largeTable);
-        assertThat(shared.getShareBytes(KEY_COUNT)).isEqualTo(largeTable.getRetainedBytes() / 2);
+        assertThat(shared.getShareBytes(largeTable, KEY_COUNT)).isEqualTo(largeTable.getRetainedBytes() / 2);
     }
 
     @Test
