@@ -39,5 +39,5 @@ was found by reading. `SpanBudget` now limits the event time of a step to what t
 1 s and at most four times its span. Without it, `MemoryLimitTest` sees 15,600 rows written at once.
 A fixed span was rejected, because a sparse month of history would take 2.6 million steps.
 
-Three cases remain unbounded. The results of all windows that end at one time are one step. The first step of a dataflow
+Three cases remained unbounded until [the memory account](memory-account.md). The results of all windows that end at one time are one step. The first step of a dataflow
 that starts at the beginning is limited only in rows. And after a long span without output, the span is large when rows return.

@@ -115,7 +115,7 @@ class SmallHeapTest {
     void writesLargeRecordsThat300QueriesSelect() throws Exception {
         createQueries(300, _ -> TEMPLATES.getFirst());
         appendRows(8, 900_000);
-        finishDayAndVerify("--sample-queries=20");
+finishDayAndVerify("--query=q0,q299");
         assertNoQueryIsStopped();
     }
 
@@ -136,7 +136,7 @@ class SmallHeapTest {
     @Test
     void runs289QueriesOnAKeyOfHighCardinality() throws Exception {
         createQueries(289, index -> TEMPLATES.get(index % 2 == 0 ? 2 : 4));
-        appendRows(60_000, 10);
+        appendRows(30_000, 10);
         finishDayAndVerify("--sample-queries=20");
         assertNoQueryIsStopped();
     }

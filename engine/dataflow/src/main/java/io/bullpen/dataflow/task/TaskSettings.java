@@ -45,7 +45,7 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
                 heapBytes / 2,
-                heapBytes * 8,
+                heapBytes * 32,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
                 DEFAULT_CHAIN_LENGTH,
                 32,

@@ -1,0 +1,74 @@
+# One memory account, and state on disk
+
+[The first limits](worker-memory.md) measured state every few seconds and suspended queries above 40% of the heap. Workers still
+died: at 945 MB of state under a limit of 1,235 MB, on one 900 kB record that 300 queries selected, and on the first step of a
+one-day `HOP`. Arrays double, a snapshot is another copy, and a step's output was one allocation. [The manual](../docs/memory.md)
+describes the result.
+
+## Where evicted state lives
+
+The frame and window operators were being rewritten for speed at the same time, so the design could rely only on their snapshots.
+
+| option | verdict |
+| --- | --- |
+| Operators address their state through a buffer pool | Not built. Every access pays an indirection, in exactly the loops being tuned. |
+| Hash partitions of an operator, swapped whole | Not built. With uniform keys, each step touches every partition, and so reads and writes all state. |
+| RocksDB 10.2.1, one snapshot per key | Measured below. It also brings a 73 MB jar, native memory outside the account, threads that the simulation cannot schedule, and files that a checkpoint would have to iterate. |
+| **Immutable pages of up to 64 keys, with a sorted index of hashes** | Chosen. |
+
+Both stores got the same real operator: a million keys with a frame of ten `BIGINT` rows, evicted in ten runs. RocksDB had no
+write-ahead log or compression, a Bloom filter, and batches of 1,000 reads. The numbers are process CPU time per key, in two runs
+after a warm-up, on a machine with a load of five times its cores, so only the ratios mean much. The harness was not kept.
+
+| | evict | load a random key | look up a new key | bytes on disk |
+| --- | --- | --- | --- | --- |
+| pages | 740, 380 ns | 13,600, 9,900 ns | 280, 320 ns | 35 |
+| RocksDB | 4,060, 5,350 ns | 9,100, 13,300 ns | 2,900, 3,740 ns | 111 |
+
+RocksDB's size includes a snapshot header per key, which a dedicated format would avoid. Its advantage is the index: about 1.3 bytes
+of filter per key against our 8. For the smallest keys, that ends our capacity near two to three times the heap.
+
+Three simplifications removed most of a storage engine:
+
+- **An eviction takes all keys of one operator**, and a new instance continues. No recency is tracked per row, and no operator has
+  to shrink an array. Frequent keys return with their next rows.
+- **A page that would be half empty is loaded whole.** The next eviction packs its keys again, so there is no compaction.
+- **Keys with equal 32-bit hashes are loaded together.** No key is ever compared, and a checkpoint describes a page by its removed hashes.
+
+Restoring decodes every page and evicts again. Adopting pages would be faster, but after two rescalings a stale copy of a key that
+another task owned in between would be indistinguishable from the current one.
+
+## Reserving
+
+An allowance of rows between two measurements was rejected on paper: 300 operators on one key all double in the same batch. So
+each is measured after every batch. In profiles of `bench-graph`, the account and the output collector have 1.2% (mix 3) and 1.4%
+(`standard.sql`) of about 1,200 samples in the graph. That is the cost on the resident path; it was not timed on an idle machine.
+
+## Output
+
+Suspending a stage in the middle of a batch needs a coroutine through every operator. Instead the stage runs on, and its buffers
+become pages. The shuffle repeats while any task has more, which is its own flow control. Committing part of a step was rejected,
+because the order of rows within a step differs between generations.
+
+## What the heap dumps showed
+
+The simulation passed at once, because its heap is only a number. Real workers with 160 MiB died in every seed, four times over.
+
+| found | fix |
+| --- | --- |
+| Libraries and plans took 30 MB | 48 MiB are set aside, and each full collection corrects the limit |
+| A set of distinct strings was copied four times on its way to a snapshot, and the buffers stayed | they are dropped, the peak counts them, and one group has a hard limit |
+| Each exchange, sorter and string expression could cache 32 to 64 MB of strings | caches of long strings restart at 512 KB, and expressions share one budget |
+| One decoding call took a whole decompressed batch of large records | it stops near 256 KB |
+| Idle vectors downstream kept the key dictionary of an evicted operator, 12 MB each | the dictionary is emptied in place, after the exchanges are flushed |
+| During a restore, the shared key table of frames was never replaced, and a closed reader kept 29 MB | both are released |
+
+Two guesses were wrong. A restore without a disk kept failing in a test, and superseded snapshots and then large pages were blamed in
+turn. Both changes stayed, because they save disk space, but the cause was that the restarted worker had one thread instead of two.
+
+## Still open
+
+- A pass over the pages of a window does not yield to other steps.
+- An exchange holds a whole step, so a very large window that feeds another fails its query.
+- 1,024 groups are serialized together. If they share many distinct strings, that block can exceed the reserved peak.
+- With a `RANGE` frame, all rows of one timestamp are one step.
