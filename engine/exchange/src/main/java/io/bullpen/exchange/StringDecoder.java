@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Translates the channel codes of every {@link StringEncoder} of a column into one dictionary. */
 final class StringDecoder {
-    private static final int MIN_COMPACTION_BYTES = 1 << 20;
+    private static final int MIN_COMPACTION_BYTES = 1 << 18;
 
     private final Int2ObjectMap<Channel> channelsBySender = new Int2ObjectOpenHashMap<>();
     private StringDictionary dictionary = new StringDictionary();

@@ -30,7 +30,8 @@ final class StringEncoder {
     private static final int MAX_KNOWN_BYTES = 64 << 20;
 
     private final Int2ObjectMap<Channel> channelsByReceiver = new Int2ObjectOpenHashMap<>();
-    private final int maxChannelBytes;
+    private final int taskCount;
+private final int maxChannelBytes;
     private final IntArrayList newCodes = new IntArrayList();
 
     private StringDictionary dictionary = new StringDictionary();
@@ -71,7 +72,8 @@ final class StringEncoder {
 
     StringEncoder(int taskCount, boolean routingKey) {
         sharedCache = routingKey ? new CodeCache() : null;
-        maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
+        this.taskCount = taskCount;
+maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
     }
 
     /** Takes the first {@code count} of {@code order} as the rows for all tasks together. */
@@ -94,7 +96,7 @@ final class StringEncoder {
         Channel channel = channelsByReceiver.get(task);
         if (channel == null
                 || channel.knownBytes > maxChannelBytes
-                || StringDictionary.hasEnoughLongStrings(channel.codes.size(), channel.knownBytes)) {
+                || StringDictionary.hasEnoughLongStrings(channel.codes.size() * taskCount, channel.knownBytes * taskCount)) {
             channel = new Channel(++lastChannelId, sharedCache == null ? new CodeCache() : sharedCache);
             channelsByReceiver.put(task, channel);
         }
