@@ -43,7 +43,7 @@ public record TaskSettings(
                 DEFAULT_CHECKPOINT_INTERVAL_MILLIS,
                 Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
-                Math.clamp(heapBytes >> 2, 8L << 20, 256L << 20),
+                Math.clamp(heapBytes >> 2, 1L << 20, 256L << 20),
                 heapBytes / 2,
                 heapBytes * 32,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
