@@ -31,7 +31,7 @@ final class StringEncoder {
 
     private final Int2ObjectMap<Channel> channelsByReceiver = new Int2ObjectOpenHashMap<>();
     private final int taskCount;
-private final int maxChannelBytes;
+    private final int maxChannelBytes;
     private final IntArrayList newCodes = new IntArrayList();
 
     private StringDictionary dictionary = new StringDictionary();
@@ -73,7 +73,7 @@ private final int maxChannelBytes;
     StringEncoder(int taskCount, boolean routingKey) {
         sharedCache = routingKey ? new CodeCache() : null;
         this.taskCount = taskCount;
-maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
+        maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
     }
 
     /** Takes the first {@code count} of {@code order} as the rows for all tasks together. */
@@ -96,7 +96,8 @@ maxChannelBytes = MAX_KNOWN_BYTES / taskCount;
         Channel channel = channelsByReceiver.get(task);
         if (channel == null
                 || channel.knownBytes > maxChannelBytes
-                || StringDictionary.hasEnoughLongStrings(channel.codes.size() * taskCount, channel.knownBytes * taskCount)) {
+                || StringDictionary.hasEnoughLongStrings(
+                        channel.codes.size() * taskCount, channel.knownBytes * taskCount)) {
             channel = new Channel(++lastChannelId, sharedCache == null ? new CodeCache() : sharedCache);
             channelsByReceiver.put(task, channel);
         }

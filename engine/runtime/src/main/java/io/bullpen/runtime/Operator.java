@@ -30,6 +30,6 @@ public interface Operator extends BatchConsumer, StepListener {
         return 0;
     }
 
-/** Is the last call to an operator that another instance replaces. */
-default void releaseSharedState() {}
+    /** Is the last call to an operator that another instance replaces. */
+    default void releaseSharedState() {}
 }

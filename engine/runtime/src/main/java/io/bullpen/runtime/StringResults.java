@@ -14,10 +14,10 @@ public final class StringResults {
     private int dictionaryCount;
 
     /** Forgets the vectors of the previous graph, and sets the limit for those of the next. */
-public void beginGraph(long newMaxBytes) {
-maxBytes = newMaxBytes;
-totalBytes = 0;
-dictionaryCount = 0;
+    public void beginGraph(long newMaxBytes) {
+        maxBytes = newMaxBytes;
+        totalBytes = 0;
+        dictionaryCount = 0;
     }
 
     public long getRetainedBytes() {

@@ -115,7 +115,7 @@ class SmallHeapTest {
     void writesLargeRecordsThat300QueriesSelect() throws Exception {
         createQueries(300, _ -> TEMPLATES.getFirst());
         appendRows(8, 900_000);
-finishDayAndVerify("--query=q0,q299");
+        finishDayAndVerify("--query=q0,q299");
         assertNoQueryIsStopped();
     }
 
@@ -154,8 +154,8 @@ finishDayAndVerify("--query=q0,q299");
         workers = workers.subList(1, 2);
         appendRows(100_000, 400, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
         awaitCommit("unrelated");
-finishDayAndVerify("--sample-keys=0.25");
-assertNoQueryIsStopped();
+        finishDayAndVerify("--sample-keys=0.25");
+        assertNoQueryIsStopped();
     }
 
     private void createQueries(int queryCount, IntFunction<String> templates) {

@@ -90,12 +90,12 @@ final class GraphBuilder {
                 ? new BufferPool()
                 : previous.scan().getOutput().getScope().getPool();
         pool.discardFreeBuffers();
-pool.getStringResults().beginGraph(memory.getWorkingSetBytes());
+        pool.getStringResults().beginGraph(memory.getWorkingSetBytes());
         scan = new SourceScan(((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table(), pool);
     }
 
     GraphParts buildGraph() {
-        
+
         plan.nodes().reversed().forEach(this::collectErrorOutputs);
         plan.nodes().reversed().forEach(this::collectOverInput);
         outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());

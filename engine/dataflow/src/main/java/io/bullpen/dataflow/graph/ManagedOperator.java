@@ -84,7 +84,7 @@ abstract sealed class ManagedOperator<T extends Operator> implements Operator pe
     /** Continues with an empty instance, at the same point of the same step. */
     final void replaceInstance(SharedKeyTable newKeyTable) {
         instance.releaseSharedState();
-keyTable = newKeyTable;
+        keyTable = newKeyTable;
         instance = factory.apply(keyTable);
         outputs.forEach((column, link) -> link.setReader(instance.bindOutput(column)));
         if (lastStep != null) {

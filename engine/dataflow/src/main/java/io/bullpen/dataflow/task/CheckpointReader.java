@@ -1,7 +1,5 @@
 package io.bullpen.dataflow.task;
 
-import java.util.function.Function;
-import io.bullpen.dataflow.memory.Page;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteReader;
@@ -10,6 +8,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
@@ -18,10 +17,11 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Reads the state files of one task over one connection, because all tasks of a cluster connect at the same time. */
 final class CheckpointReader {
@@ -29,8 +29,8 @@ final class CheckpointReader {
     /** Is small, because a short delta keeps its whole page after the snapshots around it have been superseded. */
     private static final int PAGE_BYTES = 32 << 10;
 
-/** A fetch takes at most this fraction of a thread's share of the memory. */
-private static final int FETCH_DIVISOR = 32;
+    /** A fetch takes at most this fraction of a thread's share of the memory. */
+    private static final int FETCH_DIVISOR = 32;
 
     private final Scope scope;
     private final PageStore pages;
@@ -49,13 +49,13 @@ private static final int FETCH_DIVISOR = 32;
             LogService log, Scope scope, PageStore pages, String topic, Checkpoint checkpoint, int task) {
         LogReader reader = log.openReader();
         // The scope outlives the reader, and must not keep its buffers.
-List<LogReader> openReaders = new CopyOnWriteArrayList<>(List.of(reader));
-scope.addCloseAction(() -> openReaders.forEach(LogReader::close));
+        List<LogReader> openReaders = new CopyOnWriteArrayList<>(List.of(reader));
+        scope.addCloseAction(() -> openReaders.forEach(LogReader::close));
         CheckpointReader files = new CheckpointReader(scope, pages, reader, topic);
         return files.listFiles(checkpoint, task).thenCompose(files::readFiles).whenComplete((_, _) -> {
-openReaders.clear();
-reader.close();
-});
+            openReaders.clear();
+            reader.close();
+        });
     }
 
     private CompletableFuture<List<Checkpoint.StateFile>> listFiles(Checkpoint checkpoint, int task) {
@@ -79,9 +79,11 @@ reader.close();
 
     private CompletableFuture<StoredState> readFiles(List<Checkpoint.StateFile> files) {
         StoredState contents = new StoredState();
-// Large files go straight to the disk, and leave the memory to the operators that restore them.
-boolean large = files.stream().mapToLong(Checkpoint.StateFile::byteCount).sum() > pages.getReservation().getThreadShareBytes() / 2;
-Function<ByteSlice, Page> pageFactory = large ? pages::addColdPage : pages::addPage;
+        // Large files go straight to the disk, and leave the memory to the operators that restore them.
+        boolean large =
+                files.stream().mapToLong(Checkpoint.StateFile::byteCount).sum()
+                        > pages.getReservation().getThreadShareBytes() / 2;
+        Function<ByteSlice, Page> pageFactory = large ? pages::addColdPage : pages::addPage;
         CompletableFuture<Void> previous = CompletableFuture.allOf();
         for (Checkpoint.StateFile file : files) {
             previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, pageFactory, contents)))
@@ -111,7 +113,7 @@ Function<ByteSlice, Page> pageFactory = large ? pages::addColdPage : pages::addP
             }
         };
         long fetchBytes = Math.min(file.byteCount(), pages.getReservation().getThreadShareBytes() / FETCH_DIVISOR);
-return PartitionScanner.scanRange(reader, scope, partition, file.offsets(), fetchBytes, visitor)
+        return PartitionScanner.scanRange(reader, scope, partition, file.offsets(), fetchBytes, visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
                 .thenRun(() -> {

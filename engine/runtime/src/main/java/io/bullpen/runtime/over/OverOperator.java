@@ -126,12 +126,12 @@ public final class OverOperator implements StatefulOperator {
     }
 
     @Override
-public void releaseSharedState() {
-state.keys.releaseKeys();
-}
+    public void releaseSharedState() {
+        state.keys.releaseKeys();
+    }
 
-@Override
-public KeyList listKeys() {
+    @Override
+    public KeyList listKeys() {
         return state.snapshots.listKeys();
     }
 

@@ -138,16 +138,18 @@ public final class OperatorKeys {
     }
 
     public void releaseKeys() {
-sharedKeys.get().removeUsedKeys(size());
-}
+        sharedKeys.get().removeUsedKeys(size());
+    }
 
-/** Returns the memory of the whole shared table. */
+    /** Returns the memory of the whole shared table. */
     public long getTableBytes() {
         return subset.getTable().getRetainedBytes();
     }
 
     public long getRetainedBytes() {
-        return sharedKeys.get().getShareBytes(subset.getTable(), size()) + subset.getRetainedBytes() + records.getRetainedBytes();
+        return sharedKeys.get().getShareBytes(subset.getTable(), size())
+                + subset.getRetainedBytes()
+                + records.getRetainedBytes();
     }
 
     private void translateIds(int[] ids, int count) {

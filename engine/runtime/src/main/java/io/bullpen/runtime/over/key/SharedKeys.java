@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedKeys {
     /** A smaller table is not worth a replacement. */
-    private static final int MIN_REPLACED_BYTES = 1 << 20;
+    private static final int MIN_REPLACED_BYTES = 1 << 17;
 
     private static final int MAX_KEYS_PER_USED_KEY = 4;
 
@@ -63,12 +63,12 @@ final class SharedKeys {
     }
 
     /** Notes that an operator was discarded. During a restore, the table can be replaced without waiting for a step. */
-void removeUsedKeys(int keyCount) {
-usedKeyCount -= keyCount;
-choosingTable |= currentStep == null;
-}
+    void removeUsedKeys(int keyCount) {
+        usedKeyCount -= keyCount;
+        choosingTable |= currentStep == null;
+    }
 
-KeyTable getTable() {
+    KeyTable getTable() {
         if (choosingTable) {
             choosingTable = false;
             if (table.size() > MAX_KEYS_PER_USED_KEY * usedKeyCount && table.getRetainedBytes() > MIN_REPLACED_BYTES) {
