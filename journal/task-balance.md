@@ -68,4 +68,15 @@ two histories would need the longer one of each key, and new visible counts for 
 - The 14-value key looked like the main imbalance. In mix 5 one instrument with 18% costs more, because six times as many operators follow it.
 - The marginal price of a new exchange misleads. The first query's filter makes it cheap, and later queries then find it free. A new
   routing now pays for all rows if a running one would do.
-- A switch of strategy had to gain 10% of the whole dataflow, which no group of windows does among 300 queries.
+- A switch of strategy must gain 10% of the whole dataflow, which no group of windows does among 300 queries. With a threshold of
+  10 ns (b558e7fd), both runs of mix 1 on real processes changed their plan within 15 s of the start, while the workers were still compiling.
+  No gain had been measured, so the threshold is 10% again.
+
+## Not measured
+
+Scaling from 2 to 16 cores has no figure. In the one attempt, at 067e19cd, mix 1 on 16 tasks made no progress for 60 s, and three smaller clusters
+did not finish in time. That machine's vCPUs waited 2,021 s for their host during 2,380 s of CPU time, so the cause is open.
+The balance table in `docs/hot-keys.md` predates this chooser. With it, `bench-graph` gave 1.16 in rows for a 50% key on 64 tasks.
+
+`standard.sql` with every query in a cohort of its own had 329 MB of state in place of 195 MB, after 6 s at 250,000 events/s. At da9b14b9 on
+8 tasks it took 1,219 ns per event in place of 1,154, and mix 1 took 4,134 in place of 4,363, in single runs.

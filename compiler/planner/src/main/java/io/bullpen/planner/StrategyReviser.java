@@ -21,9 +21,6 @@ public final class StrategyReviser {
     /** The factor by which a switch must lower the cost of the dataflow. It is well above the noise of a sample. */
     private static final double MIN_GAIN = 1.1;
 
-    /** In a large plan, this gain in all tasks together suffices. An exchange of a tenth of the rows costs about as much. */
-    private static final double MIN_GAIN_NANOS = 10;
-
     private StrategyReviser() {}
 
     /** Returns the choices of {@code context} after each switch among the queries {@code revisableIds} that pays, if any does. */
@@ -50,10 +47,7 @@ public final class StrategyReviser {
                 queryIds.forEach(id -> strategies.put(id, strategy));
                 PlanChoices choices = best.withStrategies(strategies);
                 double nanos = reduced.withChoices(choices).estimateNanosPerEvent();
-                if (Math.min(
-                                nanos * MIN_GAIN,
-                                nanos + MIN_GAIN_NANOS / context.statistics().taskCount())
-                        < bestNanos) {
+                if (nanos * MIN_GAIN < bestNanos) {
                     bestNanos = nanos;
                     best = choices;
                 }
