@@ -68,6 +68,11 @@ turn. Both changes stayed, because they save disk space, but the cause was that 
 
 ## Still open
 
+- When one of two workers with 160 MiB stayed down, the survivor restored all 1.4 GB of state, and then ran out of memory while it
+  loaded evicted keys. The indexes had 26 MB, the reader 26 MB, and idle vectors about 17 MB. Once all state is evicted, nothing
+  else gives way; the reader's buffer and the row budget should follow the account too. The test now restarts the worker by default.
+- The random stress test has not passed yet. Its last complete seed, before the in-place release of dictionaries, lost a worker.
+
 - A pass over the pages of a window does not yield to other steps.
 - An exchange holds a whole step, so a very large window that feeds another fails its query.
 - 1,024 groups are serialized together. If they share many distinct strings, that block can exceed the reserved peak.

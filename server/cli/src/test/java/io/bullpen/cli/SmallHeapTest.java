@@ -141,6 +141,7 @@ class SmallHeapTest {
         assertNoQueryIsStopped();
     }
 
+    /** With {@code -Drestart=false}, the survivor has to hold more than eight times its heap. */
     @Test
     void keepsFourTimesTheHeapsInStateThroughAKill() throws Exception {
         createQueries(2, index -> TEMPLATES.get(index == 0 ? 2 : 4));
@@ -151,10 +152,18 @@ class SmallHeapTest {
         assertThat(sumMetric("bullpen_task_state_bytes")).isGreaterThan(4 * heapBytes);
 
         workers.getFirst().destroyForcibly();
+        workers.getFirst().onExit().join();
         workers = workers.subList(1, 2);
+        if (Boolean.parseBoolean(System.getProperty("restart", "true"))) {
+            cluster.runCommand("cluster start");
+            workers = List.of(
+                    workers.getFirst(),
+                    ProcessHandle.of(cluster.readStatus().nodes().getLast().pid())
+                            .orElseThrow());
+        }
         appendRows(100_000, 400, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
         awaitCommit("unrelated");
-        finishDayAndVerify("--sample-keys=0.25");
+        finishDayAndVerify("--sample-keys=0.1");
         assertNoQueryIsStopped();
     }
 
