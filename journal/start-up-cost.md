@@ -58,3 +58,16 @@ when a JDK caches compiled code.
 
 Twice the efficiency allows about 53 CPU-seconds on this machine. At the speed of the second half, 1,260 to 1,560 ns per event, the
 worker alone would take 75 to 94 s. Even with no start-up and no coordinator the target would be missed, so it depends on the cost per event.
+
+## Against the release
+
+One **verified** run of each, side by side with two JSON runs that were also verified. The workers had different neighbors, so this is only an indication.
+
+| commit | worker cores | events | efficiency, thousands | second half | million events/s, second half | rows compared |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8f81eaf | 4 | 60M | 622 | 770 | 2.47 | 989,475 |
+| 8241600 | 4 | 60M | **504** | 644 | 2.29 | 5,712,342 |
+| 8241600 | 2 | 50M | 532 | 745 | 1.47 | 4,998,211 |
+
+The work on the mixes has made the main job slower. Removing the engine's own lz4 compressor explains about 4 of the 19 points. A profile on another machine, with two
+tasks and a smaller heap, showed no single cause for the rest: `OVER` had 13.4% against 10.1% in the release, checkpoints 2.5% against 0.8%, and garbage collection 5.4% against 1.6%.
