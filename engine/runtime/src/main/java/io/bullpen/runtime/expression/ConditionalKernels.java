@@ -99,17 +99,17 @@ final class ConditionalKernels {
     /** Is {@link #computeCase} without a branch per row. Each WHEN overwrites the results of the later ones. */
     private static void blendBranches(Vector[] arguments, int rowCount, Vector result) {
         result.gather(arguments[arguments.length - 1], RowMask.listAllRows(), rowCount);
+        long[] words = result.getWords();
         for (int index = arguments.length - 3; index >= 0; index -= 2) {
             Vector condition = arguments[index];
+            Vector branch = arguments[index + 1];
             for (int row = 0; row < rowCount; row++) {
-                byte mark = condition.getMark(row);
-                blendRow(
-                        arguments[index + 1],
-                        condition.getWords()[row] & WordFunctions.isEqual(mark, Vector.PRESENT),
-                        result,
-                        row);
-                if (mark > Vector.NULL) {
-                    result.setMark(row, mark);
+                words[row] = blendWords(words[row], branch.getWords()[row], getTrueBit(condition, row));
+            }
+            if (result.hasMarks() || branch.hasMarks() || condition.hasErrors(rowCount)) {
+                for (int row = 0; row < rowCount; row++) {
+                    long mark = blendWords(result.getMark(row), branch.getMark(row), getTrueBit(condition, row));
+                    result.setMark(row, condition.getMark(row) > Vector.NULL ? condition.getMark(row) : (byte) mark);
                 }
             }
         }
@@ -117,21 +117,31 @@ final class ConditionalKernels {
 
     private static void blendPresentValues(Vector[] arguments, int rowCount, Vector result) {
         result.gather(arguments[arguments.length - 1], RowMask.listAllRows(), rowCount);
+        long[] words = result.getWords();
         for (int index = arguments.length - 2; index >= 0; index--) {
+            Vector argument = arguments[index];
             for (int row = 0; row < rowCount; row++) {
-                blendRow(
-                        arguments[index],
-                        WordFunctions.isEqual(arguments[index].getMark(row), Vector.NULL) ^ 1,
-                        result,
-                        row);
+                words[row] = blendWords(argument.getWords()[row], words[row], getNullBit(argument, row));
+            }
+            if (result.hasMarks() || argument.hasErrors(rowCount)) {
+                for (int row = 0; row < rowCount; row++) {
+                    long mark = blendWords(argument.getMark(row), result.getMark(row), getNullBit(argument, row));
+                    result.setMark(row, (byte) mark);
+                }
             }
         }
     }
 
-    /** Copies a row of {@code source} to {@code result} if {@code condition} is 1. */
-    private static void blendRow(Vector source, long condition, Vector result, int row) {
-        result.getWords()[row] ^= WordFunctions.keepIf(result.getWords()[row] ^ source.getWords()[row], condition);
-        byte mark = result.getMark(row);
-        result.setMark(row, (byte) (mark ^ WordFunctions.keepIf(mark ^ source.getMark(row), condition)));
+    private static long getTrueBit(Vector condition, int row) {
+        return condition.getWords()[row] & ((condition.getMark(row) - 1L) >>> 63);
+    }
+
+    private static long getNullBit(Vector column, int row) {
+        return WordFunctions.isEqual(column.getMark(row), Vector.NULL);
+    }
+
+    /** Returns {@code replacement} if {@code condition} is 1, and {@code word} if it is 0. */
+    private static long blendWords(long word, long replacement, long condition) {
+        return word ^ WordFunctions.keepIf(word ^ replacement, condition);
     }
 }
