@@ -125,7 +125,7 @@ adjacent rings together, and one array in place of two queues for wide `MIN` and
 New profiles of the `OVER` queries of mixes 1, 4, 5 and 6 were flat: no method had 5% of the graph. Operators with `RANGE` frames
 and their filters had 8% to 20%, for about 7% of those queries. The cells are percentages of about 2,200 samples of the whole
 graph, for one task with an eighth of the keys on the loaded machine, one figure per run. Unchanged code varied by up to a
-third of its share, so **the last three kept rows are within the noise.** Checksums were equal.
+third of its share, so **the last three kept rows are within the noise.** Checksums were equal. None of these changes was timed.
 
 | change | mix | before | after |
 | --- | --- | --- | --- |
@@ -133,13 +133,16 @@ third of its share, so **the last three kept rows are within the noise.** Checks
 | Thresholds within 1,024 of each other index a table instead of a binary search | 1; 5 | 1.3; 1.2 | 0.5, 0.5; 0.6, 0.7 |
 | A decimal kernel computes its whole column above 80% of the rows instead of 25%. One dense batch of rare keys had made the next batch divide for all rows of the hot keys. | 1 | 5.1 | 1.3, 1.7 |
 | The bound of a column of doubles is a maximum of ints | 5 | 1.5 | 0.3, 0.4 |
-| One pass per digit sums the `ROWS` frames of long runs | 1; 5 | 7.9; 12.8 | 7.0, 6.0; 10.8, 12.2 |
+| `CASE` and `COALESCE` blend marks only if the result can have any | 6, all queries and keys | 1.0 | 0.5 |
 | The starts of `RANGE` frames of long runs are searched in a copy, with four timestamps per comparison | 1; 5 | 4.1, 3.9; 3.6, 4.9 | 3.2; 3.7 |
 | `MIN` and `MAX` scan their front in copied chunks | 1; 5 | 3.9, 4.6; 5.5, 5.5 | 3.5; 4.4 |
+| Removed again: one pass per digit sums the `ROWS` frames of long runs (69cec9e1) | 1; 5; all of 6; `standard.sql` | 7.9; 12.8; 5.7; 9.6 | 7.0, 6.0; 10.8, 12.2; 6.5; 10.6 |
 | Discarded before a commit: separate loops for the signs and the undecided rows of an estimated comparison | 1; 5 | 9.4, 10.0; 3.5, 4.3 | 10.2; 4.1 |
 
 - I expected slices to be the largest cost. With 8 tasks at 1,000,000 events/s and 16 split keys, they had 8% of the graph in
   mix 5, and no method had more than a twentieth of that. I left them.
+- I expected one pass to make sums a quarter cheaper. It gained in two workloads and lost in two, so the commit "Remove the separate
+  sums of long runs" deletes it.
 - I expected the new search to halve the cost of `RANGE` starts. It saves about a sixth.
 - One relative error per chunk, in place of a radius per row, would by my estimate save a quarter of an estimated comparison.
   It was not built.
@@ -148,7 +151,7 @@ third of its share, so **the last three kept rows are within the noise.** Checks
 
 In the mixes, no method has over 10% of `OVER`. These were not built:
 
-- One generated loop per frame, or the Vector API. A sum of short runs passes five loops. The benchmark machine has no AVX-512, and so
+- One generated loop per frame, or the Vector API. A sum passes five short loops. The benchmark machine has no AVX-512, and so
   no vector conversion between longs and doubles.
 - One ring geometry for all arguments of an operator, which would save a third of the appended runs.
 - Cheaper slices. With 8 tasks at 1,000,000 events/s, tails, combiners and boundaries were 30% of `OVER` in mix 5. A tail is

@@ -22,8 +22,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * COUNT, SUM or AVG of a bounded frame. A key's state is the sum of its last frame, in a {@link SumFormat}.
- * Sums are divided and rounded only when read.
+ * COUNT, SUM or AVG of a bounded frame. A key's state is the sum of its last frame, in a {@link SumFormat}. For each digit,
+ * one pass computes what each row changes, and another adds those changes up. Sums are divided and rounded only when read.
  */
 final class SlidingSum extends FrameFunction implements ColumnReader {
     private final AggregateCall call;
@@ -49,7 +49,6 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     private static final class Scratch {
         final ValueArray values = new ValueArray();
         final Digits digits = new Digits();
-        final Digits enteringDigits = new Digits();
         int[] leavingEnds = {};
     }
 
@@ -101,12 +100,16 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         Scratch scratch = scratchBuffer.get();
         trackKeys(frames, scratch.digits);
         Digits sums = sumBuffer.get();
-        if (!frames.isRange() && runs.areLong()) {
-            sumLongRuns(frames, scratch, sums);
+        format.splitValues(frames.getValues(), rowCount, sums);
+        if (frames.isRange()) {
+            subtractLeavingValues(frames, scratch, sums);
         } else {
-            sumChanges(frames, scratch, sums);
+            subtractDisplacedValues(frames, scratch, sums);
         }
         scratchBorrower.returnBuffers();
+        for (int digit = 0; digit < digitFields.length; digit++) {
+            accumulateChanges(runs, digitFields[digit], sums.getLane(digit));
+        }
         return this;
     }
 
@@ -166,67 +169,6 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
                 sum += lane[i];
             }
             records.setField(keyId, digitFields[digit], sum);
-        }
-    }
-
-    /** Computes the sums of ROWS frames in one pass per digit. */
-    private void sumLongRuns(Frames frames, Scratch scratch, Digits sums) {
-        int displacedCount = frames.listDisplacedValues(scratch.values).getCount();
-        format.splitValues(scratch.values, displacedCount, scratch.digits);
-        format.splitValues(frames.getValues(), rowCount, scratch.enteringDigits);
-        KeyRuns runs = frames.getRuns();
-        int rowLimit = frames.getRowLimit();
-        for (int digit = 0; digit < digitFields.length; digit++) {
-            long[] entering = scratch.enteringDigits.getLane(digit);
-            long[] displaced = scratch.digits.getLane(digit);
-            long[] lane = sums.reserveLane(digit, rowCount);
-            int displacedIndex = 0;
-            for (int run = 0; run < runs.getCount(); run++) {
-                // The rows of a run first fill the frame, then displace values of the history, and then those of the
-                // run.
-                int start = runs.getStart(run);
-                int fillEnd = start + Math.min(runs.getLength(run), rowLimit - frames.getPreviousSizes()[run]);
-                int historyEnd = start + Math.min(runs.getLength(run), rowLimit);
-                long sum = records.getField(runs.getKeyId(run), digitFields[digit]);
-                for (int row = start; row < fillEnd; row++) {
-                    sum += entering[row];
-                    lane[row] = sum;
-                }
-                sum = slideSum(sum, entering, fillEnd, historyEnd, displaced, displacedIndex - fillEnd, lane);
-                sum = slideSum(sum, entering, historyEnd, runs.getEnd(run), entering, -rowLimit, lane);
-                records.setField(runs.getKeyId(run), digitFields[digit], sum);
-                displacedIndex += historyEnd - fillEnd;
-            }
-        }
-    }
-
-    /** Writes the sums of rows that each displace {@code leaving[row + leavingOffset]}, and returns the last sum. */
-    private static long slideSum(
-            long previousSum,
-            long[] entering,
-            int firstRow,
-            int endRow,
-            long[] leaving,
-            int leavingOffset,
-            long[] sums) {
-        long sum = previousSum;
-        for (int row = firstRow; row < endRow; row++) {
-            sum += entering[row] - leaving[row + leavingOffset];
-            sums[row] = sum;
-        }
-        return sum;
-    }
-
-    /** Computes what each row changes in some passes over the block, and adds those changes up in another. */
-    private void sumChanges(Frames frames, Scratch scratch, Digits sums) {
-        format.splitValues(frames.getValues(), rowCount, sums);
-        if (frames.isRange()) {
-            subtractLeavingValues(frames, scratch, sums);
-        } else {
-            subtractDisplacedValues(frames, scratch, sums);
-        }
-        for (int digit = 0; digit < digitFields.length; digit++) {
-            accumulateChanges(frames.getRuns(), digitFields[digit], sums.getLane(digit));
         }
     }
 

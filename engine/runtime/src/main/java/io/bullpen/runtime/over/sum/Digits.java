@@ -12,7 +12,7 @@ public final class Digits {
     }
 
     /** Returns a lane with unspecified contents and more than {@code count} elements. */
-    public long[] reserveLane(int index, int count) {
+    long[] reserveLane(int index, int count) {
         lanes[index] = LongArrays.grow(lanes[index], count + 1, 0);
         return lanes[index];
     }
