@@ -66,12 +66,24 @@ The simulation passed at once, because its heap is only a number. Real workers w
 Two guesses were wrong. A restore without a disk kept failing in a test, and superseded snapshots and then large pages were blamed in
 turn. Both changes stayed, because they save disk space, but the cause was that the restarted worker had one thread instead of two.
 
+## Results
+
+Each is one run of `SmallHeapTest`, with two workers of 160 MiB and one thread, on a heavily loaded machine.
+
+| case | result |
+| --- | --- |
+| 1.7 million keys of 400 bytes in a frame and a daily window: over 1,342 MB of state | one worker killed and restarted; a tenth of the keys verified; 341 s in all |
+| Eight records of 900 kB that 300 queries select | two queries verified; with twenty, the test's own 1.8 GB heap ran out |
+| A one-day `HOP` by one second over 100 old records | a tenth of the keys verified |
+| Random seed 0 | verified; two `COUNT(DISTINCT)` queries failed at their limit; at most 81 MiB live |
+
 ## Still open
 
 - When one of two workers with 160 MiB stayed down, the survivor restored all 1.4 GB of state, and then ran out of memory while it
   loaded evicted keys. The indexes had 26 MB, the reader 26 MB, and idle vectors about 17 MB. Once all state is evicted, nothing
   else gives way; the reader's buffer and the row budget should follow the account too. The test now restarts the worker by default.
-- The random stress test has not passed yet. Its last complete seed, before the in-place release of dictionaries, lost a worker.
+- Only seed 0 of the random stress test has run since the last fixes. Seeds 1 to 3 lost workers before them.
+- The case with 289 queries was stopped after about 100 s, with both workers alive.
 
 - A pass over the pages of a window does not yield to other steps.
 - An exchange holds a whole step, so a very large window that feeds another fails its query.
