@@ -17,7 +17,9 @@ A chain of filters and joins is now a bit mask over the batch of the operator ab
 | One signature word per row, passed to the operators | Not built. A mix has more than 64 conjuncts, and an operator wants its own rows, which is the transposed form. |
 | A signature per row inside a group of predicates, then transposed | Chosen for predicates of one string column, and for five or more thresholds on one expression, which share one binary search. |
 
-A predicate that can fail is not split, because `FALSE AND error` is `FALSE`. An error counts only where the parent's mask has the row.
+At first a predicate that can fail was not split, because `FALSE AND error` is `FALSE`. But every product of doubles can fail, and in mix 5
+those conjunctions took 5.4% of the operators' time. They now use their operands' masks, unless an operand has an error in the batch.
+An error counts only where the parent's mask has the row.
 
 My first plan evaluated every expression on the whole batch. That would make a costly function behind a watchlist hundreds of times
 dearer. So a column counts the rows that its consumers ask for. Above a quarter of the batch, in this batch or the previous one,

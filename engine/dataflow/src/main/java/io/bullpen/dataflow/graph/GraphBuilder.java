@@ -287,7 +287,7 @@ final class GraphBuilder {
         ExpressionScope scope = input.getScope();
         return switch (plan) {
             case PhysicalOperator.Filter(Expression predicate) -> {
-                // FALSE AND error is FALSE, so a predicate that can fail is evaluated as a whole.
+                // FALSE AND error is FALSE, so the conjuncts of a predicate that can fail are not applied in turn.
                 boolean canFail = input.getLineage().canFail(predicate);
                 yield FilterOperator.ofPredicates(
                         canFail ? List.of(predicate) : Expressions.splitConjuncts(predicate),

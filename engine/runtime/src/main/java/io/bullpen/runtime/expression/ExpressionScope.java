@@ -154,7 +154,9 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
                             () -> new MembershipPredicates(this, operand))
                     .bindPredicate(predicate, filter);
         }
-        ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
+        List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
+if (conjuncts.size() > 1) { return new ConjunctionFilter(this, conjuncts, filter); }
+ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
         return threshold == null
                 ? filter
                 : findOpenGroup(
