@@ -1,10 +1,11 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.runtime.BufferPool;
-import java.util.function.Supplier;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.RowMask;
 import java.util.List;
+import java.util.function.Supplier;
+
 /**
  * Applies an AND that can fail through the shared masks of its operands. Whether an operand's error counts depends on
  * the other operands, so a batch that has one evaluates the AND as a whole.
@@ -21,7 +22,9 @@ final class ConjunctionFilter implements RowFilter {
     ConjunctionFilter(ExpressionScope scope, List<Expression> predicates, RowFilter wholeFilter) {
         this.scope = scope;
         this.wholeFilter = wholeFilter;
-        conjuncts = predicates.stream().map(predicate -> scope.bindPredicate(predicate, (_, _) -> hasErrors = true)).toList();
+        conjuncts = predicates.stream()
+                .map(predicate -> scope.bindPredicate(predicate, (_, _) -> hasErrors = true))
+                .toList();
         borrower = scope.getPool().createBorrower();
         inputBuffer = borrower.bindBuffer(RowMask.class, RowMask::new);
         conjunctBuffer = borrower.bindBuffer(RowMask.class, RowMask::new);

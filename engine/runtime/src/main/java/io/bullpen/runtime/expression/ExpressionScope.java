@@ -155,8 +155,10 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
                     .bindPredicate(predicate, filter);
         }
         List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
-if (conjuncts.size() > 1) { return new ConjunctionFilter(this, conjuncts, filter); }
-ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
+        if (conjuncts.size() > 1) {
+            return new ConjunctionFilter(this, conjuncts, filter);
+        }
+        ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
         return threshold == null
                 ? filter
                 : findOpenGroup(

@@ -34,7 +34,9 @@ class StatusTest extends ClusterFixture {
         }
 
         assertThat(getProgress("totals").formatState()).isEqualTo("stalled");
-        assertReports("totals", "Kafka has not answered the coordinator for 9 s");
+        assertReports("totals", "Kafka has not answered the coordinator for");
+        // The last answer is a lease renewal, up to 1 s before the outage.
+        assertThat(listProblems()).anyMatch(problem -> problem.matches(".* for (9|10) s;.*"));
         runFeed(6000);
         assertThat(listProblems()).isEmpty();
     }
