@@ -1,7 +1,9 @@
 package io.bullpen.peers.flink;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -29,7 +31,10 @@ import picocli.CommandLine.Mixin;
 public final class FlinkBenchmark implements Callable<Integer> {
     private static final int RESULT_PARTITION_COUNT = 4;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
     private static final Duration DEPLOYMENT_TIMEOUT = Duration.ofMinutes(3);
+
+    private record Sample(double seconds, double cpuSeconds, long eventCount, long outputRowCount) {}
 
     @Mixin
     private final Settings settings = new Settings();
@@ -89,29 +94,39 @@ public final class FlinkBenchmark implements Callable<Integer> {
                 "Deployed in %.0f s, during which %,d events were read%n",
                 deployment.getSeconds(), RowCounters.countEvents());
 
-        Stopwatch run = Stopwatch.start();
-        String outcome = awaitJob(result) ? "Finished" : "Timed out";
-        double seconds = run.getSeconds();
-        double cpuSeconds = run.getCpuSeconds();
-        long eventCount = RowCounters.countEvents();
-        System.out.printf("%s after %.1f s and %.1f CPU-seconds%n", outcome, seconds, cpuSeconds);
-        printFigure("events", eventCount);
-        printFigure("output_rows", RowCounters.countOutputRows());
-        printFigure("events_per_second", Math.round(eventCount / seconds));
-        printFigure("events_per_cpu_second", Math.round(eventCount / cpuSeconds));
+        List<Sample> samples = sampleJob(result);
+        Sample last = samples.getLast();
+        System.out.printf(
+                "%s after %.1f s and %.1f CPU-seconds%n",
+                result.isDone() ? "Finished" : "Timed out", last.seconds(), last.cpuSeconds());
+        printInterval("", samples.getFirst(), last);
+        printInterval("second_half_", samples.get((samples.size() - 1) / 2), last);
         printFigure(
                 "checkpoints", countCheckpoints(cluster.getExecutionGraph(jobId).get()));
     }
 
-    /** Returns false after the timeout, and throws the cause if the job has failed. */
-    private boolean awaitJob(CompletableFuture<JobResult> result) throws Exception {
-        try {
-            result.get(settings.timeout.toMillis(), TimeUnit.MILLISECONDS)
-                    .toJobExecutionResult(getClass().getClassLoader());
-            return true;
-        } catch (TimeoutException _) {
-            return false;
+    /** Samples until the job ends or the timeout expires, and throws the cause if the job has failed. */
+    private List<Sample> sampleJob(CompletableFuture<JobResult> result) throws Exception {
+        List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0, 0, 0)));
+        Stopwatch run = Stopwatch.start();
+        do {
+            Thread.sleep(SAMPLE_INTERVAL);
+            samples.add(new Sample(
+                    run.getSeconds(), run.getCpuSeconds(), RowCounters.countEvents(), RowCounters.countOutputRows()));
+        } while (!result.isDone() && run.getSeconds() * 1000 < settings.timeout.toMillis());
+        if (result.isDone()) {
+            result.get().toJobExecutionResult(getClass().getClassLoader());
         }
+        return samples;
+    }
+
+    private static void printInterval(String prefix, Sample first, Sample last) {
+        long eventCount = last.eventCount() - first.eventCount();
+        printFigure(prefix + "events", eventCount);
+        printFigure(prefix + "output_rows", last.outputRowCount() - first.outputRowCount());
+        printFigure(prefix + "events_per_second", Math.round(eventCount / (last.seconds() - first.seconds())));
+        printFigure(
+                prefix + "events_per_cpu_second", Math.round(eventCount / (last.cpuSeconds() - first.cpuSeconds())));
     }
 
     private static boolean isDeployed(AccessExecutionGraph graph) {
@@ -126,6 +141,6 @@ public final class FlinkBenchmark implements Callable<Integer> {
     }
 
     private static void printFigure(String name, long value) {
-        System.out.printf("%-22s %d%n", name, value);
+        System.out.printf("%-34s %d%n", name, value);
     }
 }
