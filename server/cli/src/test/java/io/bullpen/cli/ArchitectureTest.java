@@ -3,7 +3,6 @@ package io.bullpen.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
-import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -25,13 +24,9 @@ class ArchitectureTest {
         slices().matching("io.bullpen.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
-    @ParameterizedTest
-    @CsvSource({"cli", "session"})
-    void keepsPackagesFreeOfCycles(String module) {
-        slices().matching("io.bullpen.(**)")
-                .should()
-                .beFreeOfCycles()
-                .check(CLASSES.that(JavaClass.Predicates.resideInAnyPackage(listPackages(module))));
+    @Test
+    void keepsPackagesFreeOfCycles() {
+        slices().matching("io.bullpen.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

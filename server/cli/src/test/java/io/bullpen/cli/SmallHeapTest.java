@@ -141,7 +141,7 @@ class SmallHeapTest {
         assertNoQueryIsStopped();
     }
 
-    /** With {@code -Drestart=false}, the survivor has to hold more than eight times its heap. */
+    /** Still fails unless {@code -Drestart=true} restarts the worker: the survivor cannot hold nine times its heap. */
     @Test
     void keepsFourTimesTheHeapsInStateThroughAKill() throws Exception {
         createQueries(2, index -> TEMPLATES.get(index == 0 ? 2 : 4));
@@ -154,7 +154,7 @@ class SmallHeapTest {
         workers.getFirst().destroyForcibly();
         workers.getFirst().onExit().join();
         workers = workers.subList(1, 2);
-        if (Boolean.parseBoolean(System.getProperty("restart", "true"))) {
+        if (Boolean.getBoolean("restart")) {
             cluster.runCommand("cluster start");
             workers = List.of(
                     workers.getFirst(),

@@ -1,8 +1,8 @@
 package io.bullpen.console;
 
 import io.bullpen.catalog.Namespace;
-import io.bullpen.cluster.coordinator.ClusterControl;
-import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.session.SqlService;
 import io.bullpen.session.status.DataflowProgress;

@@ -1,8 +1,8 @@
 package io.bullpen.console;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.bullpen.cluster.coordinator.ClusterControl;
-import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;

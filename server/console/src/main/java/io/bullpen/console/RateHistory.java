@@ -1,8 +1,8 @@
 package io.bullpen.console;
 
-import io.bullpen.dataflow.task.TaskId;
-import io.bullpen.dataflow.task.TaskMetric;
-import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.session.status.DataflowProgress;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,7 +2,7 @@ package io.bullpen.console;
 
 import io.bullpen.catalog.Json;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.dataflow.task.SideRecord;
+import io.bullpen.dataflow.source.SideRecord;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;

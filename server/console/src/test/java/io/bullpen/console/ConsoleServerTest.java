@@ -3,7 +3,7 @@ package io.bullpen.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
-import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;

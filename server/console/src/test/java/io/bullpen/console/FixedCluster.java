@@ -2,9 +2,9 @@ package io.bullpen.console;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
-import io.bullpen.cluster.coordinator.ClusterStatus;
-import io.bullpen.cluster.coordinator.StatisticsStore;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;

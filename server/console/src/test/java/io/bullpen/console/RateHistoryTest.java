@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.RowCounts;
-import io.bullpen.cluster.coordinator.ClusterStatus;
-import io.bullpen.dataflow.task.QueryDiagnostics;
-import io.bullpen.dataflow.task.TaskMetric;
-import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.dataflow.protocol.QueryDiagnostics;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.session.status.DataflowProgress;
 import java.util.List;
 import java.util.Map;

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 final class PreparedCommand {
     private final SqlSession session;
     private final SqlTemplate template;
-    private final List<Parameter> parameters = new ArrayList<>();
+    private final List<BoundParameter> parameters = new ArrayList<>();
 
     /** True if the client has received the result columns, and will decode every execution's rows by them. */
     private boolean described;
@@ -29,14 +29,14 @@ final class PreparedCommand {
         this.template = new SqlTemplate(sql);
         List<InferredParameter> inferred = template.getParameterCount() == 0 ? List.of() : session.inferParameters(sql);
         for (int index = 0; index < Math.max(declaredTypes.size(), inferred.size()); index++) {
-            parameters.add(Parameter.of(
+            parameters.add(BoundParameter.of(
                     index < declaredTypes.size() ? declaredTypes.get(index) : WireType.UNKNOWN,
                     index < inferred.size() ? inferred.get(index) : InferredParameter.TEXT));
         }
     }
 
     List<WireType> getParameterTypes() {
-        return parameters.stream().map(Parameter::type).toList();
+        return parameters.stream().map(BoundParameter::type).toList();
     }
 
     /** Returns the result columns for a Describe message. */
@@ -46,7 +46,7 @@ final class PreparedCommand {
     }
 
     private List<Column> deriveColumns() {
-        List<String> samples = parameters.stream().map(Parameter::sample).toList();
+        List<String> samples = parameters.stream().map(BoundParameter::sample).toList();
         try {
             return prepareExecution(samples).map(Execution::columns).orElse(List.of());
         } catch (QueryException e) {
@@ -119,7 +119,7 @@ final class PreparedCommand {
         }
         formats.checkValueCount(valueCount);
         List<String> literals = new ArrayList<>();
-        for (Parameter parameter : parameters) {
+        for (BoundParameter parameter : parameters) {
             byte[] value = message.readValue();
             if (value == null) {
                 literals.add("NULL");

@@ -2,7 +2,7 @@ package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;

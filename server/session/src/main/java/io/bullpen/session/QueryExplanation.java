@@ -2,10 +2,10 @@ package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.task.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.planner.Planner;
 import io.bullpen.planner.PlanningContext;

@@ -7,7 +7,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.StreamTiming;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.SqlState;
 import java.util.List;
 import java.util.Map;

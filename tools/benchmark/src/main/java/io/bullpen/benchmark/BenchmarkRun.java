@@ -236,17 +236,17 @@ final class BenchmarkRun {
         List<Sample> samples = sampler.getSamples();
         int previousIndex = samples.size() - 1 - SAMPLES_PER_PROGRESS_LINE;
         if (previousIndex >= 0 && previousIndex % SAMPLES_PER_PROGRESS_LINE == 0) {
-            printProgress(new SampleInterval(samples.get(previousIndex), sample));
+            printProgress(new MeasuredInterval(samples.get(previousIndex), sample));
         }
         return sample;
     }
 
-    private void printProgress(SampleInterval recent) {
+    private void printProgress(MeasuredInterval recent) {
         OptionalLong p99Millis = latency == null ? OptionalLong.empty() : latency.takeRecentP99Millis();
         progress.accept(String.format(
                 Locale.ROOT,
                 "%4.0f s %,11.0f events/s %,11.0f rows/s   lag %,11d%s",
-                new SampleInterval(sampler.getSamples().getFirst(), recent.last()).getSeconds(),
+                new MeasuredInterval(sampler.getSamples().getFirst(), recent.last()).getSeconds(),
                 recent.computeRate(Sample::readRecordCount),
                 recent.computeRate(sample -> (double) sample.counters().outputRows()),
                 recent.last().getLag(),

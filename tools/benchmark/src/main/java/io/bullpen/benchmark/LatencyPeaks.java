@@ -32,7 +32,7 @@ final class LatencyPeaks {
             }
             Instant delayStart = latency.start().plusSeconds(start).minusMillis(remaining.get(start));
             Instant peakTime = latency.start().plusSeconds(peakSecond);
-            SampleInterval interval = findInterval(samples, delayStart, peakTime.plusMillis(500));
+            MeasuredInterval interval = findInterval(samples, delayStart, peakTime.plusMillis(500));
             descriptions.add(String.format(
                     Locale.ROOT,
                     "%d ms at %d s (%tT UTC) for %d s; before it %.0f events/s, cores %.1f worker %.1f broker",
@@ -49,10 +49,10 @@ final class LatencyPeaks {
         return descriptions;
     }
 
-    private static SampleInterval findInterval(List<Sample> samples, Instant start, Instant end) {
+    private static MeasuredInterval findInterval(List<Sample> samples, Instant start, Instant end) {
         int first = Math.clamp(countSamplesBefore(samples, start) - 1, 0, samples.size() - 2);
         int last = Math.clamp(countSamplesBefore(samples, end), first + 1, samples.size() - 1);
-        return new SampleInterval(samples.get(first), samples.get(last));
+        return new MeasuredInterval(samples.get(first), samples.get(last));
     }
 
     private static long countSamplesBefore(List<Sample> samples, Instant time) {

@@ -33,7 +33,7 @@ record Measurements(
         List<Long> workerPeakMebibytes,
         List<MemoryProbe> memoryProbes) {
     void addFigures(Report report) {
-        SampleInterval interval = new SampleInterval(samples.getFirst(), samples.getLast());
+        MeasuredInterval interval = new MeasuredInterval(samples.getFirst(), samples.getLast());
         addThroughput(report.addSection("throughput"), interval);
         addCost(report.addSection("cost"), interval);
         addBalance(report.addSection("balance"), interval);
@@ -53,7 +53,7 @@ record Measurements(
         headline.addInteger("events_per_cpu_second", interval.computeEfficiency());
     }
 
-    private void addThroughput(Report.Section section, SampleInterval interval) {
+    private void addThroughput(Report.Section section, MeasuredInterval interval) {
         double eventCount = interval.computeIncrease(Sample::readRecordCount);
         section.addValue("query_creation_ms", queryCreationTime.toMillis());
         section.addDecimal("measured_seconds", interval.getSeconds());
@@ -65,13 +65,13 @@ record Measurements(
         section.addDecimal(
                 "output_rows_per_event",
                 interval.computeIncrease(sample -> (double) sample.counters().outputRows()) / eventCount);
-        var secondHalf = new SampleInterval(samples.get(samples.size() / 2), interval.last());
+        var secondHalf = new MeasuredInterval(samples.get(samples.size() / 2), interval.last());
         section.addInteger("second_half_events_per_second", secondHalf.computeRate(Sample::readRecordCount));
         section.addInteger("second_half_efficiency", secondHalf.computeEfficiency());
         section.addValue("dataflow_generations", generationCount);
     }
 
-    private void addCost(Report.Section section, SampleInterval interval) {
+    private void addCost(Report.Section section, MeasuredInterval interval) {
         DoubleSummaryStatistics workerCores = IntStream.range(
                         0, interval.first().cpu().workers().length)
                 .mapToDouble(
@@ -99,7 +99,7 @@ record Measurements(
                 (double) sample.counters().exchangeBytes()));
     }
 
-    private void addBalance(Report.Section section, SampleInterval interval) {
+    private void addBalance(Report.Section section, MeasuredInterval interval) {
         Set<Sample.TaskId> tasks = interval.last().computedRowsByTask().keySet();
         Map<Integer, Integer> lastGenerations =
                 tasks.stream().collect(Collectors.toMap(Sample.TaskId::dataflow, Sample.TaskId::generation, Math::max));

@@ -140,7 +140,7 @@ final class StrategyComparison {
             }
             Thread.sleep(POLL_INTERVAL);
         }
-        SampleInterval interval = new SampleInterval(first, sampler.takeSample(0, 0));
+        MeasuredInterval interval = new MeasuredInterval(first, sampler.takeSample(0, 0));
         List<String> chosen = new ArrayList<>();
         cluster.visitRows("SHOW QUERIES", row -> chosen.add(row.getString("strategy")));
         double eventCount = (double) feed.getProgress().getTradeCount();

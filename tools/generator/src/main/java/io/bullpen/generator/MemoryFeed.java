@@ -5,8 +5,8 @@ import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
-import io.bullpen.generator.options.Parallelism;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import java.time.Duration;
@@ -31,14 +31,7 @@ public final class MemoryFeed {
             Destination destination,
             long startNanos) {
         var options = new FeedOptions(
-                seed,
-                schedule,
-                symbols,
-                TradeModel.DEFAULT,
-                NO_DISORDER,
-                destination,
-                Parallelism.ofThreads(1),
-                columns);
+                seed, schedule, symbols, TradeModel.DEFAULT, NO_DISORDER, destination, Sharding.ofThreads(1), columns);
         var sampler = new TradeSampler(options);
         market = new Market(
                 options,

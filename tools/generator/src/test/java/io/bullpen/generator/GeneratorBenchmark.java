@@ -8,8 +8,8 @@ import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
-import io.bullpen.generator.options.Parallelism;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.DataFormat;
@@ -32,7 +32,7 @@ public final class GeneratorBenchmark {
                 TradeModel.DEFAULT,
                 Disorder.DEFAULT,
                 Destination.of("trades", 64, Layout.parse(arguments[1]), DataFormat.valueOf(arguments[0])),
-                Parallelism.ofThreads(Integer.parseInt(arguments[3])));
+                Sharding.ofThreads(Integer.parseInt(arguments[3])));
         for (int run = 0; run < 2; run++) {
             Generator generator =
                     Generator.start(options, () -> CompletableFuture.completedFuture(new DiscardingAppender()));

@@ -15,8 +15,8 @@ import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
-import io.bullpen.generator.options.Parallelism;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.DataFormat;
@@ -98,7 +98,7 @@ class GeneratorTest {
         RecordingAppender log = new RecordingAppender(() -> 0);
         IntStream.range(0, 3)
                 .forEach(instance ->
-                        runGenerator(new Parallelism(instance, 3, 1 + 2 * instance), log, InstantSource.system()));
+                        runGenerator(new Sharding(instance, 3, 1 + 2 * instance), log, InstantSource.system()));
 
         assertThat(log.getEntriesByPartition()).hasSize(PARTITION_COUNT).isEqualTo(expected);
         seed++;
@@ -191,7 +191,7 @@ class GeneratorTest {
         AtomicLong elapsedMillis = new AtomicLong();
         RecordingAppender log = new RecordingAppender(() -> START_NANOS + elapsedMillis.get() * MILLISECOND);
         Generator generator = runGenerator(
-                Parallelism.ofThreads(1),
+                Sharding.ofThreads(1),
                 log,
                 () -> START.plusMillis(
                         elapsedMillis.addAndGet(Thread.currentThread().equals(testThread) ? 0 : 1)));
@@ -224,11 +224,11 @@ class GeneratorTest {
     void endsAPreloadedFeedBeforeItsFirstAppend() {
         schedule = Schedule.ofPreloaded(100, ofSeconds(10));
         RecordingAppender log = new RecordingAppender(() -> 0);
-        runGenerator(Parallelism.ofThreads(1), log, InstantSource.fixed(START));
+        runGenerator(Sharding.ofThreads(1), log, InstantSource.fixed(START));
         assertThat(log.listTrades()).hasSize(1000).allMatch(trade -> trade.timeNanos() < START_NANOS);
 
         schedule = createPreload(100, ofSeconds(10));
-        assertThatThrownBy(() -> runGenerator(Parallelism.ofThreads(1), log, InstantSource.fixed(START)))
+        assertThatThrownBy(() -> runGenerator(Sharding.ofThreads(1), log, InstantSource.fixed(START)))
                 .hasMessageContaining("ends in the future");
     }
 
@@ -240,7 +240,7 @@ class GeneratorTest {
                         CompletableFuture.completedFuture(new RecordingAppender(() -> 0)),
                         CompletableFuture.failedFuture(failure))
                 .iterator();
-        try (Generator generator = Generator.start(createOptions(Parallelism.ofThreads(2)), appenders::next)) {
+        try (Generator generator = Generator.start(createOptions(Sharding.ofThreads(2)), appenders::next)) {
             assertThatThrownBy(generator.getCompletion()::join).hasCause(failure);
         }
     }
@@ -252,23 +252,23 @@ class GeneratorTest {
         assertThatThrownBy(() -> Layout.parse("random")).hasMessageContaining("[scattered, keyed, by-venue, uneven]");
         assertThatThrownBy(() -> SymbolMix.of(List.of("A", "A"))).hasMessageContaining("\"A\" occurs twice");
         schedule = Schedule.ofPaced(1, ofSeconds(1));
-        assertThatThrownBy(() -> createOptions(new Parallelism(0, 2, 1))).hasMessageContaining("no start time");
+        assertThatThrownBy(() -> createOptions(new Sharding(0, 2, 1))).hasMessageContaining("no start time");
     }
 
     private RecordingAppender preloadFeed() {
         RecordingAppender log = new RecordingAppender(() -> 0);
-        runGenerator(Parallelism.ofThreads(1), log, InstantSource.system());
+        runGenerator(Sharding.ofThreads(1), log, InstantSource.system());
         return log;
     }
 
-    private Generator runGenerator(Parallelism parallelism, LogAppender log, InstantSource clock) {
+    private Generator runGenerator(Sharding parallelism, LogAppender log, InstantSource clock) {
         Generator generator =
                 new Generator(createOptions(parallelism), () -> CompletableFuture.completedFuture(log), clock);
         generator.getCompletion().join();
         return generator;
     }
 
-    private FeedOptions createOptions(Parallelism parallelism) {
+    private FeedOptions createOptions(Sharding parallelism) {
         return new FeedOptions(seed, schedule, symbols, TradeModel.DEFAULT, disorder, destination, parallelism);
     }
 

@@ -4,16 +4,16 @@ import io.bullpen.formats.InvalidRecordException;
 import java.util.List;
 
 /** Reads the selected fields of a message. */
-final class MessageReader implements ValueReader {
+final class MessageReader implements WireValueReader {
     private final MessageIndex index;
     private final SingularField[] singularFields;
-    private final ValueReader[] otherFields;
+    private final WireValueReader[] otherFields;
 
     /** {@code singularFields} take their values from {@code index}. {@code otherFields} get the whole message. */
-    MessageReader(MessageIndex index, List<SingularField> singularFields, List<ValueReader> otherFields) {
+    MessageReader(MessageIndex index, List<SingularField> singularFields, List<WireValueReader> otherFields) {
         this.index = index;
         this.singularFields = singularFields.toArray(SingularField[]::new);
-        this.otherFields = otherFields.toArray(ValueReader[]::new);
+        this.otherFields = otherFields.toArray(WireValueReader[]::new);
     }
 
     @Override
@@ -22,7 +22,7 @@ final class MessageReader implements ValueReader {
         for (SingularField field : singularFields) {
             field.readField(source, row);
         }
-        for (ValueReader field : otherFields) {
+        for (WireValueReader field : otherFields) {
             field.readValue(source, value, row);
         }
     }

@@ -35,8 +35,8 @@ final class ProtobufResolver {
 
     /** Serializers write fields in order, so the parser first tries generated code that relies on that. */
     RecordParser createParser(Descriptor message, Selection selection) {
-        ValueReader general = resolveMessage(message, selection);
-        ValueReader ordered = new ProtobufResolver(new SchemaCheck(), true).resolveMessage(message, selection);
+        WireValueReader general = resolveMessage(message, selection);
+        WireValueReader ordered = new ProtobufResolver(new SchemaCheck(), true).resolveMessage(message, selection);
         FieldReader[] readers = selection.listReaders().toArray(FieldReader[]::new);
         return (source, start, end, row) -> {
             try {
@@ -50,7 +50,7 @@ final class ProtobufResolver {
         };
     }
 
-    private ValueReader resolveMessage(Descriptor message, Selection selection) {
+    private WireValueReader resolveMessage(Descriptor message, Selection selection) {
         FieldDescriptor wrapped = WellKnownTypes.findWrappedField(message);
         ScalarKind kind = WellKnownTypes.findScalarKind(message);
         if (wrapped != null) {
@@ -65,10 +65,10 @@ final class ProtobufResolver {
         };
     }
 
-    private ValueReader resolveMembers(List<FieldDescriptor> fields, List<Selection.Member> members) {
+    private WireValueReader resolveMembers(List<FieldDescriptor> fields, List<Selection.Member> members) {
         MessageIndex index = new MessageIndex();
         List<SingularField> singularFields = new ArrayList<>();
-        List<ValueReader> otherFields = new ArrayList<>();
+        List<WireValueReader> otherFields = new ArrayList<>();
         boolean hasRepeatedField = false;
         for (Selection.Member member : members) {
             FieldDescriptor field;
@@ -96,12 +96,13 @@ final class ProtobufResolver {
                 : new MessageReader(index, singularFields, otherFields);
     }
 
-    private static ValueReader combineReaders(ValueReader first, List<ValueReader> others) {
-        ValueReader[] readers = Stream.concat(Stream.of(first), others.stream()).toArray(ValueReader[]::new);
+    private static WireValueReader combineReaders(WireValueReader first, List<WireValueReader> others) {
+        WireValueReader[] readers =
+                Stream.concat(Stream.of(first), others.stream()).toArray(WireValueReader[]::new);
         return others.isEmpty()
                 ? first
                 : (source, value, row) -> {
-                    for (ValueReader reader : readers) {
+                    for (WireValueReader reader : readers) {
                         reader.readValue(source, value, row);
                     }
                 };
@@ -109,7 +110,7 @@ final class ProtobufResolver {
 
     /** An absent field is NULL if the writer can tell it from the default value, and the schema declares no default. */
     private SingularField resolveSingular(MessageIndex index, FieldDescriptor field, Selection selection) {
-        ValueReader present = resolveValue(field, selection);
+        WireValueReader present = resolveValue(field, selection);
         return new SingularField(
                 index,
                 field,
@@ -120,7 +121,7 @@ final class ProtobufResolver {
                         : ScalarReader.readDefault(field, present));
     }
 
-    private List<ValueReader> resolveRepeated(FieldDescriptor field, Selection selection) {
+    private List<WireValueReader> resolveRepeated(FieldDescriptor field, Selection selection) {
         return switch (selection) {
             case Selection.EachElement(ArrayReader array, Selection element) ->
                 List.of(RepeatedField.readEachElement(field, array, resolveValue(field, element)));
@@ -136,7 +137,7 @@ final class ProtobufResolver {
         };
     }
 
-    private ValueReader resolveValue(FieldDescriptor field, Selection selection) {
+    private WireValueReader resolveValue(FieldDescriptor field, Selection selection) {
         if (field.getType() == FieldDescriptor.Type.MESSAGE) {
             return resolveMessage(field.getMessageType(), selection);
         }
@@ -149,14 +150,14 @@ final class ProtobufResolver {
                         "Protobuf " + field.getType().name().toLowerCase(Locale.ROOT)));
     }
 
-    private ValueReader rejectValue(InvalidRecordException problem) {
+    private WireValueReader rejectValue(InvalidRecordException problem) {
         check.addProblem(problem);
         return (_, _, _) -> {
             throw problem;
         };
     }
 
-    private static ValueReader storeNulls(Selection selection) {
+    private static WireValueReader storeNulls(Selection selection) {
         FieldReader[] readers = selection.listReaders().toArray(FieldReader[]::new);
         return (_, _, row) -> FieldReader.storeNulls(readers, row);
     }

@@ -19,7 +19,7 @@ final class RepeatedField {
     }
 
     /** Returns a reader of a message that gives each element of {@code field} a row. */
-    static ValueReader readEachElement(FieldDescriptor field, ArrayReader array, ValueReader reader) {
+    static WireValueReader readEachElement(FieldDescriptor field, ArrayReader array, WireValueReader reader) {
         RepeatedField elements = new RepeatedField(field);
         return (source, message, row) -> {
             array.beginArray(row);
@@ -31,7 +31,8 @@ final class RepeatedField {
     }
 
     /** Returns a reader of a message that reads the element of {@code field} at {@code index}. */
-    static ValueReader readOneElement(FieldDescriptor field, int index, ValueReader present, ValueReader absent) {
+    static WireValueReader readOneElement(
+            FieldDescriptor field, int index, WireValueReader present, WireValueReader absent) {
         RepeatedField elements = new RepeatedField(field);
         return (source, message, row) -> {
             elements.openMessage(source, message);

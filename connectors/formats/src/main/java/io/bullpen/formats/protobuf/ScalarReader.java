@@ -16,7 +16,7 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a Protobuf scalar or enum into a column. */
-final class ScalarReader implements ValueReader {
+final class ScalarReader implements WireValueReader {
     private final FieldDescriptor.Type type;
     private final FieldReader reader;
     private final boolean text;
@@ -47,7 +47,7 @@ final class ScalarReader implements ValueReader {
     }
 
     /** Returns a reader that ignores its input and reads the default value of {@code field}. */
-    static ValueReader readDefault(FieldDescriptor field, ValueReader reader) {
+    static WireValueReader readDefault(FieldDescriptor field, WireValueReader reader) {
         byte[] bytes = switch (field.getDefaultValue()) {
             case String string -> string.getBytes(StandardCharsets.UTF_8);
             case ByteString string -> string.toByteArray();

@@ -19,11 +19,15 @@ final class SingularField {
     private final int slot;
     private final int[] oneofSlots;
     private final boolean message;
-    private final ValueReader present;
-    private final ValueReader absent;
+    private final WireValueReader present;
+    private final WireValueReader absent;
 
     SingularField(
-            MessageIndex index, FieldDescriptor field, Selection selection, ValueReader present, ValueReader absent) {
+            MessageIndex index,
+            FieldDescriptor field,
+            Selection selection,
+            WireValueReader present,
+            WireValueReader absent) {
         this.field = field;
         this.selection = selection;
         this.index = index;
@@ -52,7 +56,7 @@ final class SingularField {
     }
 
     /** Returns a reader of independent {@code fields}, which fails unless they are in order and occur at most once. */
-    static ValueReader createOrderedReader(List<SingularField> fields) {
+    static WireValueReader createOrderedReader(List<SingularField> fields) {
         List<DecodeStep> steps = new ArrayList<>();
         int previousNumber = 0;
         for (SingularField each : fields.stream()

@@ -14,17 +14,17 @@ public final class TagStep extends DecodeStep {
     private final WireCursor cursor = new WireCursor();
     private final int previousNumber;
     private final int tag;
-    private final ValueReader absent;
+    private final WireValueReader absent;
 
     /** {@code previousNumber} is that of the preceding selected field, or 0. */
-    TagStep(int previousNumber, int tag, ValueReader absent) {
+    TagStep(int previousNumber, int tag, WireValueReader absent) {
         this.previousNumber = previousNumber;
         this.tag = tag;
         this.absent = absent;
     }
 
     /** Returns a reader of a message. {@code steps} has two steps for each selected field, up to {@code lastNumber}. */
-    static ValueReader createReader(List<DecodeStep> steps, int lastNumber) {
+    static WireValueReader createReader(List<DecodeStep> steps, int lastNumber) {
         DecodeStep[] stepArray = steps.toArray(DecodeStep[]::new);
         DecodeRunner runner = DecodeRunner.of(steps);
         TagStep remainder = new TagStep(lastNumber, 0, (_, _, _) -> {});

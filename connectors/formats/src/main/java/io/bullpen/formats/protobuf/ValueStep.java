@@ -16,13 +16,13 @@ public final class ValueStep extends DecodeStep {
     private final WireCursor cursor = new WireCursor();
     private final FieldDescriptor field;
     private final int tag;
-    private final ValueReader general;
+    private final WireValueReader general;
     private final FieldReader reader;
     private final boolean scalar;
     private final EpochUnit unit;
 
     /** {@code general} reads any value of {@code field} into {@code selection}. */
-    ValueStep(FieldDescriptor field, Selection selection, ValueReader general) {
+    ValueStep(FieldDescriptor field, Selection selection, WireValueReader general) {
         this.field = field;
         this.general = general;
         tag = MessageIndex.getTag(field);

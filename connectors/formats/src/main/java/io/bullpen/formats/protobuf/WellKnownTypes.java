@@ -44,7 +44,7 @@ final class WellKnownTypes {
     }
 
     /** Requires a message that has a {@link #findScalarKind kind}. */
-    static ValueReader createReader(Descriptor message, FieldReader reader) {
+    static WireValueReader createReader(Descriptor message, FieldReader reader) {
         boolean decimal = getName(message).equals(DECIMAL);
         boolean date = getName(message).equals(DATE);
         MessageIndex index = new MessageIndex();

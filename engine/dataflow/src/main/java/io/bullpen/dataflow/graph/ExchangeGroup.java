@@ -24,11 +24,11 @@ import java.util.stream.Stream;
  */
 final class ExchangeGroup implements StageLink {
     private final List<StageChannel> channels = new ArrayList<>();
-    private final List<StepBuffer> buffers;
+    private final List<OutgoingBuffer> buffers;
     private final BitSet receivers = new BitSet();
 
     ExchangeGroup(int taskCount) {
-        buffers = Stream.generate(StepBuffer::new).limit(taskCount).toList();
+        buffers = Stream.generate(OutgoingBuffer::new).limit(taskCount).toList();
     }
 
     @Override
@@ -52,7 +52,7 @@ final class ExchangeGroup implements StageLink {
         flushChannels();
         List<ByteSlice> messages = new ArrayList<>(Collections.nCopies(buffers.size(), ByteSlice.EMPTY));
         receivers.stream().forEach(receiver -> {
-            StepBuffer buffer = buffers.get(receiver);
+            OutgoingBuffer buffer = buffers.get(receiver);
             buffer.getWriter().writeLong(0);
             messages.set(receiver, buffer.takeBytes());
         });

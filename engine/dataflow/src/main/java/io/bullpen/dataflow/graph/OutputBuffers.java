@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 final class OutputBuffers {
     private final int queryId;
     private final int firstOutput;
-    private final List<StepBuffer> buffers;
+    private final List<OutgoingBuffer> buffers;
     private final ByteWriter[] writers;
     private final int[] rowCounts;
     private final OutputCollector collector;
@@ -22,7 +22,7 @@ final class OutputBuffers {
         this.collector = collector;
         this.queryId = queryId;
         this.firstOutput = firstOutput;
-        buffers = Stream.generate(StepBuffer::new).limit(outputCount).toList();
+        buffers = Stream.generate(OutgoingBuffer::new).limit(outputCount).toList();
         writers = new ByteWriter[outputCount];
         rowCounts = new int[outputCount];
     }

@@ -6,7 +6,7 @@
  *        .------------------------------------------> Sequencer (task 0)
  *        |                                                | StepStart
  *  SourceReader --> RowBuffer --> StepRunner <------------'
- *        |                         |  |  ^ Shuffle: parcels to and from every task
+ *        |                         |  |  ^ Shuffle: shuffle messages to and from every task
  *        | late and rejected       |  '--> CheckpointStore --> checkpoint topic
  *        '-----------------> TransactionalSink --> result, side-output and position topics
  * </pre>

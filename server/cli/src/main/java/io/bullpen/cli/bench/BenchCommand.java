@@ -17,7 +17,7 @@ import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
-import io.bullpen.generator.options.Parallelism;
+import io.bullpen.generator.options.Sharding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -185,7 +185,7 @@ public final class BenchCommand implements Callable<Integer> {
         List<ColumnModel> columns = Workload.readDirectory(workloadDirectory, queryFile, Map.of(), Map.of())
                 .readColumnModels(workloadDirectory);
         FeedOptions feed =
-                feedArguments.buildOptions(Parallelism.ofThreads(generatorThreadCount), workloadDirectory, columns);
+                feedArguments.buildOptions(Sharding.ofThreads(generatorThreadCount), workloadDirectory, columns);
         Destination destination = feed.destination();
         Map<String, String> streamOptions = new TreeMap<>(Map.of(
                 "topic",

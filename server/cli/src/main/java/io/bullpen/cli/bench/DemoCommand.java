@@ -8,8 +8,8 @@ import io.bullpen.cli.option.TopologyOptions;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
-import io.bullpen.generator.options.Parallelism;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import java.io.IOException;
@@ -88,7 +88,7 @@ public final class DemoCommand implements Callable<Integer> {
                 TradeModel.DEFAULT,
                 Disorder.DEFAULT,
                 Destination.DEFAULT,
-                Parallelism.ofThreads(1));
+                Sharding.ofThreads(1));
         Workload workload =
                 Workload.readDirectory(directory, Path.of("standard.sql"), Map.of(), Map.of("format", "json"));
         return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1.0, null, null, List.of(), Map.of(), false);

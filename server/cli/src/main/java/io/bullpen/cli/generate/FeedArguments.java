@@ -5,7 +5,7 @@ import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
-import io.bullpen.generator.options.Parallelism;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.plan.table.DataFormat;
 import java.io.IOException;
@@ -47,7 +47,7 @@ public final class FeedArguments {
     private TradeOptions trades = new TradeOptions();
 
     /** {@code workloadDirectory} holds the default list of symbols. {@code columns} is empty for trades. */
-    public FeedOptions buildOptions(Parallelism parallelism, Path workloadDirectory, List<ColumnModel> columns)
+    public FeedOptions buildOptions(Sharding parallelism, Path workloadDirectory, List<ColumnModel> columns)
             throws IOException {
         if (format != DataFormat.AVRO && format != DataFormat.JSON) {
             throw new CommandException(

@@ -4,7 +4,7 @@ import io.bullpen.cli.common.Installation;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.FeedOptions;
-import io.bullpen.generator.options.Parallelism;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.kafka.KafkaLogService;
 import java.io.IOException;
 import java.util.List;
@@ -47,7 +47,7 @@ public final class GenerateCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         FeedOptions options = feed.buildOptions(
-                new Parallelism(instanceIndex, instanceCount, threadCount),
+                new Sharding(instanceIndex, instanceCount, threadCount),
                 Installation.getWorkloadDirectory(),
                 List.of());
         try (KafkaLogService log = kafka.connectLog()) {

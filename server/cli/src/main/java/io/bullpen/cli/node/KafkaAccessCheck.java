@@ -3,7 +3,7 @@ package io.bullpen.cli.node;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.Durations;
-import io.bullpen.cluster.coordinator.SystemTopics;
+import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogWriter;

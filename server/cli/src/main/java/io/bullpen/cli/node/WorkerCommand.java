@@ -3,7 +3,7 @@ package io.bullpen.cli.node;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
-import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.security.Credentials;
 import java.io.IOException;

@@ -2,6 +2,14 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.cluster.adaptation.SampleCollector;
+import io.bullpen.cluster.control.CatalogWriter;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.StatisticsStore;
+import io.bullpen.cluster.membership.GenerationManager;
+import io.bullpen.cluster.membership.Membership;
+import io.bullpen.cluster.membership.RecoveryReader;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;

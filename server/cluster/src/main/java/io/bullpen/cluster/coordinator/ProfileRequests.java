@@ -5,7 +5,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.task.TaskId;
+import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,9 +5,9 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.task.Parcel;
-import io.bullpen.dataflow.task.TaskId;
-import io.bullpen.dataflow.task.TaskMessage;
+import io.bullpen.dataflow.protocol.ShuffleMessage;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMessage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,9 +17,9 @@ import java.util.List;
  *
  * <pre>
  * control: | 0 | JSON |
- * bundle:  | 1 | header length: int32 | header | the rows and records of all parcels |
- * header:  | dataflow | generation | receiver | sender | step | stage | round | relayed: byte | continued: byte | parcel* |
- * parcel:  | sender | receiver | row bytes | n | n x (query, output, row count, record bytes) |
+ * bundle:  | 1 | header length: int32 | header | the rows and records of all shuffle messages |
+ * header:  | dataflow | generation | receiver | sender | step | stage | round | relayed: byte | continued: byte | shuffle message* |
+ * shuffle message:  | sender | receiver | row bytes | n | n x (query, output, row count, record bytes) |
  * </pre>
  */
 public final class NodeCodec {
@@ -58,7 +58,7 @@ public final class NodeCodec {
         header.writeByte(bundle.relayed() ? 1 : 0);
         header.writeByte(bundle.continued() ? 1 : 0);
         List<ByteSlice> parts = new ArrayList<>();
-        bundle.parcels().forEach(parcel -> encodeParcel(parcel, header, parts));
+        bundle.shuffleMessages().forEach(shuffleMessage -> encodeMessage(shuffleMessage, header, parts));
         ByteWriter prefix = new ByteWriter();
         prefix.writeByte(BUNDLE);
         prefix.writeInt(header.getLength());
@@ -66,13 +66,13 @@ public final class NodeCodec {
         return parts;
     }
 
-    private static void encodeParcel(Parcel parcel, ByteWriter header, List<ByteSlice> body) {
-        header.writeVarint(parcel.sender());
-        header.writeVarint(parcel.receiver());
-        header.writeVarint(parcel.rows().length());
-        body.add(parcel.rows());
-        header.writeVarint(parcel.chunks().size());
-        for (TaskGraph.OutputChunk chunk : parcel.chunks()) {
+    private static void encodeMessage(ShuffleMessage shuffleMessage, ByteWriter header, List<ByteSlice> body) {
+        header.writeVarint(shuffleMessage.sender());
+        header.writeVarint(shuffleMessage.receiver());
+        header.writeVarint(shuffleMessage.rows().length());
+        body.add(shuffleMessage.rows());
+        header.writeVarint(shuffleMessage.chunks().size());
+        for (TaskGraph.OutputChunk chunk : shuffleMessage.chunks()) {
             header.writeVarint(chunk.queryId());
             header.writeVarint(chunk.output());
             header.writeVarint(chunk.rowCount());
@@ -89,15 +89,15 @@ public final class NodeCodec {
         int round = header.readVarintAsInt();
         boolean relayed = header.readByte() != 0;
         boolean continued = header.readByte() != 0;
-        List<Parcel> parcels = new ArrayList<>();
+        List<ShuffleMessage> shuffleMessages = new ArrayList<>();
         while (header.getRemaining() > 0) {
-            parcels.add(decodeParcel(header, body));
+            shuffleMessages.add(decodeMessage(header, body));
         }
         return new NodeMessage.TaskEnvelope(
-                receiver, sender, new TaskMessage.Bundle(step, stage, round, relayed, continued, parcels));
+                receiver, sender, new TaskMessage.Bundle(step, stage, round, relayed, continued, shuffleMessages));
     }
 
-    private static Parcel decodeParcel(ByteReader header, ByteReader body) {
+    private static ShuffleMessage decodeMessage(ByteReader header, ByteReader body) {
         int sender = header.readVarintAsInt();
         int receiver = header.readVarintAsInt();
         ByteSlice rows = body.readBytes(header.readVarintAsInt());
@@ -109,6 +109,6 @@ public final class NodeCodec {
                     header.readVarintAsInt(),
                     body.readBytes(header.readVarintAsInt())));
         }
-        return new Parcel(sender, receiver, rows, chunks);
+        return new ShuffleMessage(sender, receiver, rows, chunks);
     }
 }

@@ -1,9 +1,9 @@
 package io.bullpen.cluster.protocol;
 
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.task.TaskId;
-import io.bullpen.dataflow.task.TaskMessage;
-import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.statistics.SampleReport;
 import java.util.List;
 import java.util.Map;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.task.Parcel;
-import io.bullpen.dataflow.task.TaskId;
-import io.bullpen.dataflow.task.TaskMessage;
+import io.bullpen.dataflow.protocol.ShuffleMessage;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.simulation.Fuzzer;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -29,8 +29,9 @@ class NodeCodecFuzzTest {
                                 false,
                                 true,
                                 List.of(
-                                        new Parcel(4, 3, rows, List.of()),
-                                        new Parcel(4, 2, rows, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))))),
+                                        new ShuffleMessage(4, 3, rows, List.of()),
+                                        new ShuffleMessage(
+                                                4, 2, rows, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))))),
                 new NodeMessage.HoldRequest(task, 9, true, "coordinator:1"),
                 new NodeMessage.Heartbeat(
                         new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),

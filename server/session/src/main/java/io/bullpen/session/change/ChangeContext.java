@@ -7,7 +7,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;

@@ -11,7 +11,7 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;

@@ -10,7 +10,7 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.catalog.StateTransfer;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.physical.Strategy;

@@ -4,7 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.session.rows.TableVersion;

@@ -3,7 +3,7 @@ package io.bullpen.session.read;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.task.RowChunk;
+import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import java.util.ArrayDeque;

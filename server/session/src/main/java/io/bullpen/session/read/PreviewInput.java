@@ -1,7 +1,7 @@
 package io.bullpen.session.read;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.dataflow.task.PartitionWatermark;
+import io.bullpen.dataflow.source.PartitionWatermark;
 import io.bullpen.plan.table.StreamTable;
 
 /** The stream that a preview reads, with the catalog and the wall-clock time by which it classifies the records. */

@@ -1,9 +1,9 @@
 package io.bullpen.session.read;
 
 import io.bullpen.data.Vector;
-import io.bullpen.dataflow.task.PartitionWatermark;
-import io.bullpen.dataflow.task.RecordClassifier;
-import io.bullpen.dataflow.task.RowChunk;
+import io.bullpen.dataflow.source.PartitionWatermark;
+import io.bullpen.dataflow.source.RecordClassifier;
+import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.confluent.RegistryClient;

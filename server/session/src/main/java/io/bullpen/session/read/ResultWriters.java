@@ -2,7 +2,7 @@ package io.bullpen.session.read;
 
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;

@@ -4,7 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.session.select.RowOrder.KeyedRow;
+import io.bullpen.session.select.RowComparator.KeyedRow;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.RowEvaluator;
@@ -30,7 +30,7 @@ final class FirstRows implements ResultCursor<List<@Nullable Object>> {
 
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
-        RowOrder order = new RowOrder(node.order());
+        RowComparator order = new RowComparator(node.order());
         Map<List<@Nullable Object>, KeyedRow> rowsByKey = new LinkedHashMap<>();
         for (var batch = source.readBatch(); !batch.isEmpty(); batch = source.readBatch()) {
             ResultTable table = new ResultTable(columns, batch);

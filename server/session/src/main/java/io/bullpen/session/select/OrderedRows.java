@@ -2,7 +2,7 @@ package io.bullpen.session.select;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.session.select.RowOrder.KeyedRow;
+import io.bullpen.session.select.RowComparator.KeyedRow;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.BoundedQuery;
@@ -49,7 +49,7 @@ public final class OrderedRows implements ResultCursor<List<@Nullable Object>> {
     }
 
     private List<List<@Nullable Object>> sortRemainingRows() throws InterruptedException {
-        RowOrder order = new RowOrder(query.order());
+        RowComparator order = new RowComparator(query.order());
         List<KeyedRow> rows = new ArrayList<>();
         for (var batch = source.readBatch(); !batch.isEmpty(); batch = source.readBatch()) {
             if (rows.size() > MAX_SORTED_ROWS) {

@@ -2,8 +2,8 @@ package io.bullpen.session.source;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.dataflow.task.PartitionWatermark;
-import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.dataflow.source.PartitionWatermark;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.StreamTable;

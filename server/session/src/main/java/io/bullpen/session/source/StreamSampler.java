@@ -2,10 +2,10 @@ package io.bullpen.session.source;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.cluster.coordinator.StatisticsStore;
+import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
-import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;

@@ -3,7 +3,7 @@ package io.bullpen.session.source;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;

@@ -2,7 +2,7 @@ package io.bullpen.session.source;
 
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Vector;
-import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;

@@ -3,7 +3,7 @@ package io.bullpen.session.status;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.runtime.stateless.DroppedRows;
 import java.util.List;
 import java.util.Optional;

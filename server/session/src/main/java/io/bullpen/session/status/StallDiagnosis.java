@@ -1,8 +1,8 @@
 package io.bullpen.session.status;
 
 import io.bullpen.catalog.RecordCounts;
-import io.bullpen.dataflow.task.TaskMetric;
-import io.bullpen.dataflow.task.TaskStatus.PartitionStatus;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 

@@ -3,7 +3,7 @@ package io.bullpen.session.read;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.task.RowChunk;
+import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;

@@ -73,7 +73,7 @@ public final class PromiseAudit {
         CatalogHistory history = run.catalogHistory();
         return "%d faults, %d plan versions with split keys, %d watermark advances before the feed ended"
                 .formatted(
-                        run.episodes().size() - 1,
+                        run.intervals().size() - 1,
                         history.planVersions().stream()
                                 .filter(version ->
                                         !version.choices().keySplits().isEmpty())
@@ -86,10 +86,10 @@ public final class PromiseAudit {
     /** Returns the faults, the statements that changed results, and the highest latency of each second, by time. */
     public List<String> listEvents() {
         List<String> lines = new ArrayList<>();
-        for (Episode episode : run.episodes()) {
-            lines.add(formatEvent(episode.startMillis(), "injected " + episode.kind()));
-            lines.add(formatEvent(episode.repairMillis(), "repaired " + episode.kind()));
-            lines.add(formatEvent(episode.endMillis(), "recovered from " + episode.kind()));
+        for (FaultInterval interval : run.intervals()) {
+            lines.add(formatEvent(interval.startMillis(), "injected " + interval.kind()));
+            lines.add(formatEvent(interval.repairMillis(), "repaired " + interval.kind()));
+            lines.add(formatEvent(interval.endMillis(), "recovered from " + interval.kind()));
         }
         run.statements().stream()
                 .filter(statement -> !statement.sql().startsWith("INSERT"))

@@ -24,7 +24,7 @@ public final class ResultTimeline {
 
     private final RunHistory run;
     private final SourceSummary source;
-    private final NavigableMap<Long, Episode> episodesByEnd = new TreeMap<>();
+    private final NavigableMap<Long, FaultInterval> intervalsByEnd = new TreeMap<>();
     private final Histogram healthyLatencyMillis = new Histogram(3);
     private final NavigableSet<Long> delayedArrivalMillis = new TreeSet<>();
     private final Map<String, String> violationsByTopic = new TreeMap<>();
@@ -36,7 +36,7 @@ public final class ResultTimeline {
     ResultTimeline(RunHistory run, SourceSummary source) {
         this.run = run;
         this.source = source;
-        run.episodes().forEach(episode -> episodesByEnd.put(episode.endMillis(), episode));
+        run.intervals().forEach(interval -> intervalsByEnd.put(interval.endMillis(), interval));
         Map<String, StandingQuery> queriesByTopic = new TreeMap<>();
         run.catalogHistory()
                 .catalog()
@@ -95,7 +95,7 @@ public final class ResultTimeline {
         if (arrivalMillis - finalityMillis > LATENCY_LIMIT_MILLIS) {
             delayedArrivalMillis.add(arrivalMillis);
         }
-        Map.Entry<Long, Episode> next = episodesByEnd.ceilingEntry(finalityMillis);
+        Map.Entry<Long, FaultInterval> next = intervalsByEnd.ceilingEntry(finalityMillis);
         boolean healthy = next == null || next.getValue().startMillis() > arrivalMillis;
         if (healthy) {
             healthyLatencyMillis.recordValue(arrivalMillis - finalityMillis);

@@ -22,7 +22,7 @@ public record RunHistory(
         List<StatementClient.Acknowledged> statements,
         CatalogHistory catalogHistory,
         Set<String> initialQueries,
-        List<Episode> episodes,
+        List<FaultInterval> intervals,
         long startMillis,
         long endMillis) {
     /** A query that emits one row per accepted record, from every worker. */

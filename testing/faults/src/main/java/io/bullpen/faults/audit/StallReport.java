@@ -41,28 +41,31 @@ final class StallReport {
                 "source stall",
                 "SQL outage",
                 "generations"));
-        run.episodes().stream()
-                .collect(Collectors.groupingBy(Episode::kind, TreeMap::new, Collectors.toList()))
-                .forEach((kind, episodes) -> table.add(formatRow(kind, episodes)));
+        run.intervals().stream()
+                .collect(Collectors.groupingBy(FaultInterval::kind, TreeMap::new, Collectors.toList()))
+                .forEach((kind, intervals) -> table.add(formatRow(kind, intervals)));
         return table.toString();
     }
 
-    private String formatRow(String kind, List<Episode> episodes) {
+    private String formatRow(String kind, List<FaultInterval> intervals) {
         return ROW_FORMAT.formatted(
                 kind,
-                episodes.size(),
+                intervals.size(),
                 formatSeconds(
-                        episodes, fault -> findLongestGap(outputArrivals, fault.startMillis(), fault.repairMillis())),
+                        intervals, fault -> findLongestGap(outputArrivals, fault.startMillis(), fault.repairMillis())),
                 formatSeconds(
-                        episodes, fault -> results.measureCatchUpMillis(fault.startMillis(), fault.repairMillis())),
+                        intervals, fault -> results.measureCatchUpMillis(fault.startMillis(), fault.repairMillis())),
                 formatSeconds(
-                        episodes, fault -> findLongestGap(outputArrivals, fault.repairMillis(), fault.endMillis())),
+                        intervals, fault -> findLongestGap(outputArrivals, fault.repairMillis(), fault.endMillis())),
                 formatSeconds(
-                        episodes, fault -> findLongestGap(sourceArrivals, fault.startMillis(), fault.endMillis())),
+                        intervals, fault -> findLongestGap(sourceArrivals, fault.startMillis(), fault.endMillis())),
                 formatSeconds(
-                        episodes,
+                        intervals,
                         fault -> findLongestGap(List.of(statementAnswers), fault.startMillis(), fault.endMillis())),
-                episodes.stream().mapToInt(Episode::generationCount).max().orElseThrow());
+                intervals.stream()
+                        .mapToInt(FaultInterval::generationCount)
+                        .max()
+                        .orElseThrow());
     }
 
     private List<NavigableSet<Long>> listArrivals(String topic) {
@@ -87,8 +90,8 @@ final class StallReport {
         return longestMillis;
     }
 
-    private static String formatSeconds(List<Episode> episodes, ToLongFunction<Episode> measureMillis) {
-        long[] millis = episodes.stream().mapToLong(measureMillis).sorted().toArray();
+    private static String formatSeconds(List<FaultInterval> intervals, ToLongFunction<FaultInterval> measureMillis) {
+        long[] millis = intervals.stream().mapToLong(measureMillis).sorted().toArray();
         return String.format(
                 Locale.ROOT, "%.1f / %.1f", millis[(millis.length - 1) / 2] / 1e3, millis[millis.length - 1] / 1e3);
     }

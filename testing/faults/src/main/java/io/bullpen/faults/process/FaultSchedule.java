@@ -1,6 +1,6 @@
 package io.bullpen.faults.process;
 
-import io.bullpen.faults.audit.Episode;
+import io.bullpen.faults.audit.FaultInterval;
 import io.bullpen.faults.history.StatementClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,7 +19,7 @@ final class FaultSchedule {
     private final FaultInjector injector;
     private final ClusterObserver observer;
     private final List<StatementClient> clients;
-    private final List<Episode> episodes = new ArrayList<>();
+    private final List<FaultInterval> intervals = new ArrayList<>();
 
     FaultSchedule(
             FaultTestOptions options, FaultInjector injector, ClusterObserver observer, List<StatementClient> clients) {
@@ -29,20 +29,20 @@ final class FaultSchedule {
         this.clients = clients;
     }
 
-    /** Returns the episodes, of which the first is the start of the feed at {@code startMillis}. */
-    List<Episode> runFaults(long startMillis) throws IOException, InterruptedException {
+    /** Returns the intervals, of which the first is the start of the feed at {@code startMillis}. */
+    List<FaultInterval> runFaults(long startMillis) throws IOException, InterruptedException {
         awaitRecovery();
-        episodes.add(new Episode("(start)", startMillis, startMillis, System.currentTimeMillis(), 1));
+        intervals.add(new FaultInterval("(start)", startMillis, startMillis, System.currentTimeMillis(), 1));
         long deadlineMillis = System.currentTimeMillis() + options.duration.toMillis();
         Iterator<FaultKind> kinds = drawKinds();
         while (options.faultCount > 0
-                ? episodes.size() <= options.faultCount
+                ? intervals.size() <= options.faultCount
                 : System.currentTimeMillis() < deadlineMillis) {
             Thread.sleep(options.ignoreLatency ? Duration.ZERO : options.healthyInterval);
-            runEpisode(kinds.next());
+            runFaultInterval(kinds.next());
         }
         Thread.sleep(options.healthyInterval);
-        return episodes;
+        return intervals;
     }
 
     private Iterator<FaultKind> drawKinds() {
@@ -65,7 +65,7 @@ final class FaultSchedule {
         return Stream.generate(() -> kinds).flatMap(List::stream).iterator();
     }
 
-    private void runEpisode(FaultKind kind) throws IOException, InterruptedException {
+    private void runFaultInterval(FaultKind kind) throws IOException, InterruptedException {
         ClusterObserver.Assignment before = observer.awaitAssignment();
         long startMillis = System.currentTimeMillis();
         Repair repair = injector.injectFault(kind, before.workerIds());
@@ -87,8 +87,8 @@ final class FaultSchedule {
         if (generationCount > FaultInjector.FLAP_COUNT * 3 / 2) {
             throw new AssertionError("%s caused a restart loop of %d generations".formatted(kind, generationCount));
         }
-        episodes.add(
-                new Episode(kind.toString(), startMillis, repairMillis, System.currentTimeMillis(), generationCount));
+        intervals.add(new FaultInterval(
+                kind.toString(), startMillis, repairMillis, System.currentTimeMillis(), generationCount));
     }
 
     private ClusterObserver.Assignment awaitRecovery() throws IOException, InterruptedException {

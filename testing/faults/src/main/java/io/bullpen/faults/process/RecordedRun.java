@@ -5,7 +5,7 @@ import io.bullpen.benchmark.Workload;
 import io.bullpen.cli.client.SqlConnections;
 import io.bullpen.cli.common.Installation;
 import io.bullpen.environment.log.LogService;
-import io.bullpen.faults.audit.Episode;
+import io.bullpen.faults.audit.FaultInterval;
 import io.bullpen.faults.audit.RunHistory;
 import io.bullpen.faults.history.CatalogHistory;
 import io.bullpen.faults.history.KafkaClients;
@@ -17,8 +17,8 @@ import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
-import io.bullpen.generator.options.Parallelism;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import io.bullpen.kafka.KafkaLogService;
@@ -90,7 +90,7 @@ final class RecordedRun {
 
             long startMillis = System.currentTimeMillis();
             RecordedFeed feed = new RecordedFeed(new KafkaClients(cluster.getBootstrapServers()), destination);
-            List<Episode> episodes = runUnderLoad(feed, observer, startMillis);
+            List<FaultInterval> intervals = runUnderLoad(feed, observer, startMillis);
             Instant end = Instant.ofEpochMilli(System.currentTimeMillis());
             printProgress("the feed has ended, with %d aborted transactions".formatted(feed.getAbortedCount()));
 
@@ -108,7 +108,7 @@ final class RecordedRun {
                             .toList(),
                     CatalogHistory.readHistory(log),
                     queries,
-                    episodes,
+                    intervals,
                     startMillis,
                     end.toEpochMilli());
         }
@@ -134,18 +134,18 @@ final class RecordedRun {
         }
     }
 
-    private List<Episode> runUnderLoad(RecordedFeed feed, ClusterObserver observer, long startMillis)
+    private List<FaultInterval> runUnderLoad(RecordedFeed feed, ClusterObserver observer, long startMillis)
             throws IOException, InterruptedException {
         Generator generator = Generator.start(buildFeedOptions(), () -> CompletableFuture.completedFuture(feed));
         for (String url : cluster.listSqlUrls()) {
             clients.add(new StatementClient(url, "client" + clients.size(), symbols, random.split()));
         }
         FaultInjector injector = new FaultInjector(cluster, sandbox, feed, random, RecordedRun::printProgress);
-        List<Episode> episodes = new FaultSchedule(options, injector, observer, clients).runFaults(startMillis);
+        List<FaultInterval> intervals = new FaultSchedule(options, injector, observer, clients).runFaults(startMillis);
         clients.forEach(StatementClient::close);
         generator.close();
         generator.getCompletion().join();
-        return episodes;
+        return intervals;
     }
 
     private FeedOptions buildFeedOptions() {
@@ -163,7 +163,7 @@ final class RecordedRun {
                         usual.maxLateDelay(),
                         usual.allowedLateness()),
                 destination,
-                Parallelism.ofThreads(1));
+                Sharding.ofThreads(1));
     }
 
     private Connection openConnection() {

@@ -3,7 +3,7 @@ package io.bullpen.faults.simulation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
-import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.simulation.SimulatedNetwork;

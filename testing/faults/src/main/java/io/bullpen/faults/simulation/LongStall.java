@@ -1,7 +1,7 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.dataflow.task.TaskMetric;
-import io.bullpen.dataflow.task.TaskStatus;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.util.List;

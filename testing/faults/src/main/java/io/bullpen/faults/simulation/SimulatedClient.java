@@ -2,7 +2,7 @@ package io.bullpen.faults.simulation;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.cluster.coordinator.PlanAdapter;
+import io.bullpen.cluster.adaptation.PlanAdapter;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;

@@ -6,7 +6,7 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.session.change.CatalogEditor;
 import io.bullpen.session.change.SessionUser;
 import io.bullpen.simulation.SimulatedLog;

@@ -1,7 +1,7 @@
 package io.bullpen.faults.simulation;
 
 import io.bullpen.data.ByteSlice;
-import io.bullpen.dataflow.task.RecordClassifier;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.Simulator;

@@ -3,9 +3,9 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
-import io.bullpen.cluster.coordinator.ClusterStatus;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.coordinator.Coordinator;
-import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.simulation.Simulator;

@@ -6,7 +6,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.ByteSlice;
-import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;

@@ -3,8 +3,8 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.cluster.coordinator.ClusterStatus;
-import io.bullpen.dataflow.task.TaskMetric;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

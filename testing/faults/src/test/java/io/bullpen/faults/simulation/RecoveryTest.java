@@ -6,7 +6,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.cluster.coordinator.ClusterControl;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.coordinator.Coordinator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

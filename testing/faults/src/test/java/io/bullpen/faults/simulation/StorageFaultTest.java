@@ -11,7 +11,7 @@ import io.bullpen.catalog.PositionSnapshot;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.task.CheckpointStore;
+import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.simulation.SimulatedLog;

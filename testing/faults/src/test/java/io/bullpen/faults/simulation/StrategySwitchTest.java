@@ -7,7 +7,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.reference.verification.OutputVerifier;

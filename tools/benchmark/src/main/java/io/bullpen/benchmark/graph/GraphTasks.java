@@ -4,7 +4,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.task.TaskSettings;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;

@@ -15,7 +15,7 @@ public record FeedOptions(
         TradeModel trades,
         Disorder disorder,
         Destination destination,
-        Parallelism parallelism,
+        Sharding parallelism,
         List<ColumnModel> columns) {
     public FeedOptions(
             long seed,
@@ -24,7 +24,7 @@ public record FeedOptions(
             TradeModel trades,
             Disorder disorder,
             Destination destination,
-            Parallelism parallelism) {
+            Sharding parallelism) {
         this(seed, schedule, symbols, trades, disorder, destination, parallelism, List.of());
     }
 

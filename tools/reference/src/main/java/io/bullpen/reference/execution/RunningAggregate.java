@@ -39,7 +39,7 @@ interface RunningAggregate {
 
     static Removable createRemovable(AggregateCall call) {
         return switch (call.function()) {
-            case COUNT, SUM, AVG, VAR_POP, VAR_SAMP -> new ExactMoments(call);
+            case COUNT, SUM, AVG, VAR_POP, VAR_SAMP -> new DecimalMoments(call);
             case COUNT_DISTINCT, MIN, MAX -> new Multiset(call.function());
             case FIRST_VALUE, LAST_VALUE, LAG, EMA ->
                 throw new IllegalArgumentException(call.function() + " does not support the removal of values");

@@ -47,7 +47,7 @@ public final class OutputVerifier {
     public static VerificationReport verifyOutput(LogService log, Namespace namespace, VerificationOptions options) {
         try (LogRecordStore store = new LogRecordStore(log)) {
             return new OutputVerifier(
-                            store, () -> store.readCatalog(namespace), namespace, options, HeapMonitor::isMemoryLow)
+                            store, () -> store.readCatalog(namespace), namespace, options, ReferenceMemory::isMemoryLow)
                     .runVerification();
         }
     }

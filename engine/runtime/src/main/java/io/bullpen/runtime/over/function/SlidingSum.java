@@ -14,7 +14,7 @@ import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.history.RingEntries;
 import io.bullpen.runtime.over.key.KeyRecords;
-import io.bullpen.runtime.over.sum.Digits;
+import io.bullpen.runtime.over.sum.SumDigits;
 import io.bullpen.runtime.over.sum.SumFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -33,7 +33,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     private final KeyRecords ownRecords = new KeyRecords();
     private final KeyRecords records;
     private final int[] digitFields;
-    private final Supplier<Digits> sumBuffer;
+    private final Supplier<SumDigits> sumBuffer;
     private final Supplier<Vector> resultBuffer;
     private final Supplier<EstimateBuffer> estimateBuffer;
     /** Lends {@code scratchBuffer} for one call only, so that all calls use the same memory. */
@@ -48,7 +48,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
 
     private static final class Scratch {
         final ValueArray values = new ValueArray();
-        final Digits digits = new Digits();
+        final SumDigits digits = new SumDigits();
         int[] leavingEnds = {};
     }
 
@@ -63,7 +63,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         records = sharesRecords ? argument.getKeys().getRecords() : ownRecords;
         digitFields = new int[format.getDigitCount()];
         Arrays.setAll(digitFields, _ -> records.allocateField());
-        sumBuffer = argument.getKeys().getBorrower().bindBuffer(Digits.class, Digits::new);
+        sumBuffer = argument.getKeys().getBorrower().bindBuffer(SumDigits.class, SumDigits::new);
         resultBuffer = argument.bindVector(call.type());
         estimateBuffer = argument.getKeys().getBorrower().bindBuffer(EstimateBuffer.class, EstimateBuffer::new);
         scratchBorrower = argument.getKeys().getPool().createBorrower();
@@ -99,7 +99,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         estimates = null;
         Scratch scratch = scratchBuffer.get();
         trackKeys(frames, scratch.digits);
-        Digits sums = sumBuffer.get();
+        SumDigits sums = sumBuffer.get();
         format.splitValues(frames.getValues(), rowCount, sums);
         if (frames.isRange()) {
             subtractLeavingValues(frames, scratch, sums);
@@ -130,7 +130,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
             target.gather(resultBuffer.get(), rows, count);
             return;
         }
-        Digits sums = scratchBuffer.get().digits;
+        SumDigits sums = scratchBuffer.get().digits;
         sums.gatherRows(sumBuffer.get(), digitFields.length, rows, count);
         target.reset(count);
         format.writeResults(sums, count, target);
@@ -145,7 +145,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         return estimates;
     }
 
-    private void trackKeys(Frames frames, Digits scratch) {
+    private void trackKeys(Frames frames, SumDigits scratch) {
         KeyRuns runs = frames.getRuns();
         for (int run = findRun(runs, 0, /* tracked= */ false);
                 run < runs.getCount();
@@ -154,7 +154,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         }
     }
 
-    private void sumPreviousFrame(Frames frames, int run, Digits scratch) {
+    private void sumPreviousFrame(Frames frames, int run, SumDigits scratch) {
         int keyId = frames.getRuns().getKeyId(run);
         int size = frames.getPreviousSizes()[run];
         trackKey(keyId);
@@ -173,7 +173,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     }
 
     /** Each row displaces one value from a full ROWS frame, which is in the block or in the history. */
-    private void subtractDisplacedValues(Frames frames, Scratch scratch, Digits changes) {
+    private void subtractDisplacedValues(Frames frames, Scratch scratch, SumDigits changes) {
         RingEntries displaced = frames.listDisplacedValues(scratch.values);
         int[] rows = displaced.getIndexes();
         int count = displaced.getCount();
@@ -206,7 +206,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     }
 
     /** Any number of values can leave at a row. A difference of prefix sums adds them up without a branch. */
-    private void subtractLeavingValues(Frames frames, Scratch scratch, Digits changes) {
+    private void subtractLeavingValues(Frames frames, Scratch scratch, SumDigits changes) {
         scratch.leavingEnds = IntArrays.grow(scratch.leavingEnds, rowCount, 0);
         int[] ends = scratch.leavingEnds;
         ValueArray leaving = frames.loadLeavingValues(ends);

@@ -11,7 +11,7 @@ record CountFormat() implements SumFormat {
     }
 
     @Override
-    public void splitValues(ValueArray values, int count, Digits target) {
+    public void splitValues(ValueArray values, int count, SumDigits target) {
         long[] leadingWords = values.getLeadingWords();
         long[] digits = target.reserveLane(0, count);
         for (int i = 0; i < count; i++) {
@@ -20,7 +20,7 @@ record CountFormat() implements SumFormat {
     }
 
     @Override
-    public void writeResults(Digits sums, int count, Vector target) {
+    public void writeResults(SumDigits sums, int count, Vector target) {
         System.arraycopy(sums.getLane(0), 0, target.getWords(), 0, count);
     }
 }

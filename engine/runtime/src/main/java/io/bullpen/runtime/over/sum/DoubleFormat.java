@@ -43,7 +43,7 @@ record DoubleFormat(int countBits, int upperExponent, int lowerExponent, boolean
     }
 
     @Override
-    public void splitValues(ValueArray values, int count, Digits target) {
+    public void splitValues(ValueArray values, int count, SumDigits target) {
         double upperBias = Math.scalb(ROUNDING_BIAS, upperExponent);
         double lowerBias = Math.scalb(ROUNDING_BIAS, lowerExponent);
         long upperBiasWord = Double.doubleToRawLongBits(upperBias);
@@ -64,7 +64,7 @@ record DoubleFormat(int countBits, int upperExponent, int lowerExponent, boolean
     }
 
     @Override
-    public void writeResults(Digits sums, int count, Vector target) {
+    public void writeResults(SumDigits sums, int count, Vector target) {
         double upperUnit = Math.scalb(1.0, upperExponent);
         double lowerUnit = Math.scalb(1.0, lowerExponent);
         long[] lower = sums.getLane(0);

@@ -47,13 +47,13 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
     int getDigitCount();
 
     /** Replaces the numbers of {@code target} by the first {@code count} of {@code values}. */
-    void splitValues(ValueArray values, int count, Digits target);
+    void splitValues(ValueArray values, int count, SumDigits target);
 
     /** Writes the exact result of each of the first {@code count} of {@code sums} to {@code target}, which is empty. */
-    void writeResults(Digits sums, int count, Vector target);
+    void writeResults(SumDigits sums, int count, Vector target);
 
     /** Approximates the results of {@link #writeResults} for {@code type}. Returns null if that saves no time or is unsafe. */
-    default @Nullable Estimates estimateResults(Digits sums, int count, SqlType type, EstimateBuffer buffer) {
+    default @Nullable Estimates estimateResults(SumDigits sums, int count, SqlType type, EstimateBuffer buffer) {
         return null;
     }
 }

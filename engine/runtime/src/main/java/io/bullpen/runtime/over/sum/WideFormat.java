@@ -22,7 +22,7 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
-    public void splitValues(ValueArray values, int count, Digits target) {
+    public void splitValues(ValueArray values, int count, SumDigits target) {
         int lowerBits = SumFormat.countLowerBits(countBits);
         long lowerMask = (1L << lowerBits) - 1;
         long[] words = values.getWords();
@@ -40,7 +40,7 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
-    public void writeResults(Digits sums, int count, Vector target) {
+    public void writeResults(SumDigits sums, int count, Vector target) {
         int lowerBits = SumFormat.countLowerBits(countBits);
         long[] lower = sums.getLane(0);
         long[] upper = sums.getLane(1);
@@ -57,7 +57,7 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
-    public @Nullable Estimates estimateResults(Digits sums, int count, SqlType type, EstimateBuffer buffer) {
+    public @Nullable Estimates estimateResults(SumDigits sums, int count, SqlType type, EstimateBuffer buffer) {
         int lowerBits = SumFormat.countLowerBits(countBits);
         double radix = Math.scalb(1.0, lowerBits);
         long[] lower = sums.getLane(0);

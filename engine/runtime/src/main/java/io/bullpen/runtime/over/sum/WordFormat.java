@@ -21,7 +21,7 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
-    public void splitValues(ValueArray values, int count, Digits target) {
+    public void splitValues(ValueArray values, int count, SumDigits target) {
         long[] words = values.getWords();
         long[] digits = target.reserveLane(0, count);
         for (int i = 0; i < count; i++) {
@@ -31,7 +31,7 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
-    public void writeResults(Digits sums, int count, Vector target) {
+    public void writeResults(SumDigits sums, int count, Vector target) {
         long[] digits = sums.getLane(0);
         if (average) {
             writeAverages(digits, count, target);
@@ -45,7 +45,7 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
-    public Estimates estimateResults(Digits sums, int count, SqlType type, EstimateBuffer buffer) {
+    public Estimates estimateResults(SumDigits sums, int count, SqlType type, EstimateBuffer buffer) {
         long[] digits = sums.getLane(0);
         double unit = Math.pow(10, -scale);
         double[] values = buffer.reserveValues(count);

@@ -1,9 +1,0 @@
-package io.bullpen.formats.protobuf;
-
-import io.bullpen.formats.InvalidRecordException;
-
-/** Passes one {@link WireCursor wire value} to the selected columns. */
-@FunctionalInterface
-interface ValueReader {
-    void readValue(byte[] source, long value, int row) throws InvalidRecordException;
-}

@@ -1,0 +1,152 @@
+package io.bullpen.dataflow.checkpoint;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StoredFormat;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.KeyGroups;
+import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordChunk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes and reads state files in a dataflow's checkpoint topic. */
+public final class CheckpointStore {
+    /** The partitions of a checkpoint topic. Tasks beyond this number share partitions. */
+    public static final int PARTITION_COUNT = 16;
+
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
+
+    private final TaskContext context;
+    private final LogWriter writer;
+    private final String topic;
+    private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
+
+    /** Each commits the state of a query that was suspended since the last checkpoint. */
+    private final Deque<Supplier<CompletableFuture<?>>> queryStateWrites = new ArrayDeque<>();
+
+    public CheckpointStore(TaskContext context, LogWriter writer) {
+        this.context = context;
+        this.writer = writer;
+        topic = context.host().getNamespace().getCheckpointTopic(context.id().dataflowId());
+    }
+
+    /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
+    public void addQueryState(int queryId, PageList contents, List<SourcePoint> replayPoints) {
+        Namespace namespace = context.host().getNamespace();
+        queryStateWrites.add(() -> commitFile(namespace.getCheckpointTopic(queryId), "saved", contents)
+                .thenComposeAsync(
+                        file -> {
+                            var part = new PositionLog.SavedPart(
+                                    context.id().generation(),
+                                    context.id().index(),
+                                    context.getTaskCount(),
+                                    file,
+                                    replayPoints);
+                            return writer.commit(List.of(PositionLog.encodeProgress(namespace, queryId, part)));
+                        },
+                        context.scope()));
+    }
+
+    /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
+    public CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, PageList contents) {
+        if (!queryStateWrites.isEmpty()) {
+            return queryStateWrites.remove().get().thenComposeAsync(_ -> writeFile(step, contents), context.scope());
+        }
+        return commitFile(topic, Long.toString(step), contents)
+                .thenApplyAsync(
+                        file -> {
+                            chain.addLast(file);
+                            if (chain.size() > context.getSettings().chainLength()) {
+                                chain.removeFirst();
+                            }
+                            return List.copyOf(chain);
+                        },
+                        context.scope());
+    }
+
+    /** Stores a list of state files, after this task's own state file is durable. */
+    CompletableFuture<Checkpoint.StateFile> writeIndexFile(List<List<Checkpoint.StateFile>> taskStates) {
+        return commitFile(topic, "index", PageList.of(new StateIndex(taskStates).encodeIndex()));
+    }
+
+    /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */
+    public CompletableFuture<List<StoredState>> readOverlappingFiles(int dataflowId, Checkpoint checkpoint) {
+        int writerCount = checkpoint.countTasks();
+        if (writerCount == 0) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        String sourceTopic = context.host().getNamespace().getCheckpointTopic(dataflowId);
+        int firstKeyGroup = KeyGroups.getFirst(context.id().index(), context.getTaskCount());
+        int lastKeyGroup = KeyGroups.getFirst(context.id().index() + 1, context.getTaskCount()) - 1;
+        return Futures.collectAll(IntStream.rangeClosed(
+                        KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
+                .mapToObj(task -> CheckpointReader.readTaskState(
+                        context.host().getLog(), context.scope(), context.pages(), sourceTopic, checkpoint, task))
+                .toList());
+    }
+
+    CompletableFuture<?> commitCheckpoint(Checkpoint checkpoint) {
+        PositionLog.Progress progress =
+                new PositionLog.CheckpointProgress(context.id().generation(), checkpoint);
+        return writer.commit(List.of(PositionLog.encodeProgress(
+                context.host().getNamespace(), context.id().dataflowId(), progress)));
+    }
+
+    /** Deletes what precedes the files of a committed checkpoint. After a failure, the next checkpoint does it. */
+    void deleteFilesBefore(Map<Integer, Long> firstOffsets) {
+        firstOffsets.forEach((partition, offset) -> context.scope()
+                .whenDone(
+                        context.host().getLog().deleteRecords(new LogPartition(topic, partition), offset),
+                        _ -> {},
+                        failure ->
+                                LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
+    }
+
+    private CompletableFuture<Checkpoint.StateFile> commitFile(String fileTopic, String suffix, PageList contents) {
+        String name = context.id().generation() + "." + context.id().index() + "." + suffix;
+        LogPartition partition = new LogPartition(fileTopic, context.id().index() % PARTITION_COUNT);
+
+        long byteCount = contents.getLength();
+        return commitFrom(0, partition, name, contents)
+                .thenApply(offsets -> new Checkpoint.StateFile(name, partition.index(), offsets, byteCount));
+    }
+
+    /** A transaction copies its bytes twice, so a large file takes several. A page is released once it is written. */
+    private CompletableFuture<OffsetRange> commitFrom(
+            long offset, LogPartition partition, String name, PageList contents) {
+        long endOffset = Math.min(offset + context.getSettings().maxStepBytes(), contents.getLength());
+        List<RecordChunk> chunks = new ArrayList<>();
+        for (long start = offset; start < endOffset; start += CHUNK_BYTES) {
+            ByteSlice bytes = contents.readBytes(start, (int) Math.min(CHUNK_BYTES, endOffset - start));
+            chunks.add(StoredFormat.CHECKPOINT.encodeRecords(partition, name, bytes));
+        }
+        contents.releaseBefore(endOffset);
+        CompletableFuture<OffsetRange> head =
+                writer.commit(chunks).thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
+        return endOffset == contents.getLength()
+                ? head
+                : head.thenComposeAsync(
+                        first -> commitFrom(endOffset, partition, name, contents)
+                                .thenApply(rest -> new OffsetRange(first.start(), rest.end())),
+                        context.scope());
+    }
+}

@@ -1,0 +1,31 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A buffer whose bytes are given away after each step. It is sized from the last step that wrote to it. */
+final class OutgoingBuffer {
+    private static final int SLACK_BYTES = 256;
+
+    private @Nullable ByteWriter writer;
+    private int previousLength;
+
+    ByteWriter getWriter() {
+        if (writer == null) {
+            writer = new ByteWriter(previousLength + previousLength / 8 + SLACK_BYTES);
+        }
+        return writer;
+    }
+
+    ByteSlice takeBytes() {
+        if (writer == null) {
+            return ByteSlice.EMPTY;
+        }
+        ByteSlice bytes = writer.toSlice();
+        writer = null;
+        previousLength = bytes.length();
+        // The caller budgets memory by length, so a short step must not pin an array that was sized for a long one.
+        return bytes.length() < bytes.array().length / 4 ? ByteSlice.of(bytes.copyBytes()) : bytes;
+    }
+}

@@ -1,0 +1,89 @@
+package io.bullpen.dataflow.host;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.dataflow.graph.OperatorGraph;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.Planner;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Lets the tasks of a worker share the immutable results of planning. It keeps the most recently used few. */
+public final class PlanCache {
+    private static final int CAPACITY = 16;
+    private static final long LATEST_NANOS = Long.MAX_VALUE - 1;
+
+    private final LinkedHashMap<PlanInputs, PhysicalPlan> plans = new LinkedHashMap<>();
+    private final LinkedHashMap<ReferenceEntry, ReferenceRows> versions = new LinkedHashMap<>();
+
+    private record PlanInputs(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {}
+
+    /**
+     * Builds and discards the current graph of each dataflow. That takes a new process about a second, mostly to load and
+     * generate classes, for which the other workers would otherwise wait when it receives its first task.
+     */
+    public void warmUp(Catalog catalog) {
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), LATEST_NANOS);
+            var _ = OperatorGraph.create(
+                    getPlan(catalog, dataflow, queries, LATEST_NANOS),
+                    getReferenceRows(catalog, queries, LATEST_NANOS),
+                    /* taskIndex= */ 0,
+                    /* taskCount= */ 1);
+        }
+    }
+
+    public synchronized PhysicalPlan getPlan(
+            Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries, long timeNanos) {
+        StreamTable table = catalog.getStream(dataflow.table()).table();
+        PlanChoices choices = catalog.getPlan(dataflow.id()).getChoices(timeNanos);
+        return computeIfAbsent(
+                plans, new PlanInputs(table, queries, choices), _ -> Planner.buildPlan(table, queries, choices));
+    }
+
+    /** Returns the versions, at {@code timeNanos}, of the reference tables that {@code queries} join. */
+    public synchronized Map<String, ReferenceRows> getReferenceRows(
+            Catalog catalog, List<StandingQuery> queries, long timeNanos) {
+        Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
+        for (ReferenceEntry entry : catalog.listJoinedTables(queries)) {
+            List<ReferenceEntry.Change> applied = entry.changes().stream()
+                    .filter(change -> change.timeNanos() <= timeNanos)
+                    .toList();
+            ReferenceEntry version = new ReferenceEntry(entry.table(), applied);
+            rowsByTable.put(entry.table().name(), computeIfAbsent(versions, version, this::computeRows));
+        }
+        return rowsByTable;
+    }
+
+    /** Continues from a cached version if there is one, because output waits while a whole table is parsed. */
+    private ReferenceRows computeRows(ReferenceEntry version) {
+        List<ReferenceEntry.Change> changes = version.changes();
+        for (Map.Entry<ReferenceEntry, ReferenceRows> cached :
+                versions.reversed().entrySet()) {
+            int count = cached.getKey().changes().size();
+            if (count < changes.size()
+                    && cached.getKey().equals(new ReferenceEntry(version.table(), changes.subList(0, count)))) {
+                return version.applyChanges(cached.getValue(), changes.subList(count, changes.size()));
+            }
+        }
+        return version.computeRows(Long.MAX_VALUE);
+    }
+
+    private static <K, V> V computeIfAbsent(SequencedMap<K, V> cache, K key, Function<K, V> compute) {
+        V value = cache.computeIfAbsent(key, compute);
+        cache.putLast(key, value);
+        if (cache.size() > CAPACITY) {
+            cache.pollFirstEntry();
+        }
+        return value;
+    }
+}

@@ -1,0 +1,37 @@
+package io.bullpen.dataflow.host;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.statistics.SampleReport;
+import java.util.concurrent.CompletableFuture;
+
+/** What a worker provides to its tasks. Any task's thread may call it. */
+public interface TaskHost {
+    LogService getLog();
+
+    Namespace getNamespace();
+
+    TaskSettings getSettings();
+
+    PlanCache getPlanCache();
+
+    /** Returns a store for one task, which draws on the worker's memory and disk. */
+    PageStore openPageStore();
+
+    /** Returns a catalog with every transaction that was acknowledged before the call. */
+    CompletableFuture<Catalog> readLatestCatalog();
+
+    /** Delivers messages between two tasks in order, unless the link fails. */
+    void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message);
+
+    /** Sends a sample of the task's source rows to the leader. It may be lost. */
+    void reportSample(TaskId task, SampleReport report);
+
+    /** Reports that the task has stopped. */
+    void reportFailure(TaskId task, Throwable failure);
+}

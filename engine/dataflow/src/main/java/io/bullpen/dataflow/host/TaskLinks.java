@@ -1,0 +1,74 @@
+package io.bullpen.dataflow.host;
+
+import io.bullpen.catalog.Generation;
+import io.bullpen.dataflow.protocol.ShuffleMessage;
+import io.bullpen.dataflow.protocol.TaskGrid;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import java.util.List;
+import java.util.Map;
+
+/** One task's position in the {@link TaskGrid}, and its messages to the other tasks of its generation. */
+public final class TaskLinks {
+    public static final int SEQUENCER_TASK = 0;
+
+    private final TaskId id;
+    private final Generation generation;
+    private final TaskHost host;
+    private final TaskGrid grid;
+    private final List<Integer> children;
+    private long sentMessageCount;
+    private long sentByteCount;
+
+    public TaskLinks(TaskId id, Generation generation, TaskHost host) {
+        this.id = id;
+        this.generation = generation;
+        this.host = host;
+        grid = TaskGrid.of(generation.tasks().size(), host.getSettings().maxSingleRowTasks());
+        children = grid.listChildren(id.index());
+    }
+
+    public int getTaskIndex() {
+        return id.index();
+    }
+
+    public boolean isSequencerTask() {
+        return id.index() == SEQUENCER_TASK;
+    }
+
+    public TaskGrid getGrid() {
+        return grid;
+    }
+
+    public int getChildCount() {
+        return children.size();
+    }
+
+    public Map<TaskMetric, Long> getMetrics() {
+        return Map.of(TaskMetric.EXCHANGE_MESSAGES, sentMessageCount, TaskMetric.EXCHANGE_BYTES, sentByteCount);
+    }
+
+    public void sendMessage(int receiver, TaskMessage message) {
+        if (receiver != id.index()) {
+            sentMessageCount++;
+            sentByteCount += message instanceof TaskMessage.Bundle bundle
+                    ? ShuffleMessage.countBytes(bundle.shuffleMessages())
+                    : 0;
+        }
+        host.sendMessage(generation.tasks().get(receiver).address(), id.withIndex(receiver), id.index(), message);
+    }
+
+    /** Sends a message that every task forwards to its children. */
+    public void announceMessage(TaskMessage message) {
+        sendMessage(SEQUENCER_TASK, message);
+    }
+
+    public void sendToParent(TaskMessage message) {
+        sendMessage(grid.getParent(id.index()), message);
+    }
+
+    public void sendToChildren(TaskMessage message) {
+        children.forEach(child -> sendMessage(child, message));
+    }
+}

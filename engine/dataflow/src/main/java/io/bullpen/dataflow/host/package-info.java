@@ -1,0 +1,2 @@
+/** What a worker provides to the parts of a task. */
+package io.bullpen.dataflow.host;

@@ -1,0 +1,85 @@
+package io.bullpen.dataflow.protocol;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.runtime.stateless.DroppedRows;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What one task has observed about individual queries. The maps are by query ID, and normally empty.
+ *
+ * @param stateViolations for each query whose state exceeds its limit, the reason to suspend it
+ * @param largestStateShares the bytes of the queries with the most state, once the task has an eighth of its limit
+ */
+public record QueryDiagnostics(
+        Map<Integer, String> stateViolations,
+        Map<Integer, Long> largestStateShares,
+        Map<Integer, List<DroppedRows>> droppedRows) {
+    public static final QueryDiagnostics EMPTY = new QueryDiagnostics(Map.of(), Map.of(), Map.of());
+    private static final int MAX_SHARE_COUNT = 64;
+    private static final long MIN_PINNED_LIMIT_BYTES = 4 << 20;
+
+    public static QueryDiagnostics inspectGraph(TaskGraph graph, Catalog catalog, TaskSettings settings) {
+        Map<Integer, String> stateViolations = new TreeMap<>();
+        Map<Integer, List<DroppedRows>> droppedRows = new TreeMap<>();
+        Map<Integer, TaskGraph.QueryUsage> usageByQuery = graph.measureQueries();
+        usageByQuery.forEach((queryId, usage) -> {
+            long limitBytes = Optional.ofNullable(catalog.queries().get(queryId))
+                    .map(entry -> entry.limits().maxStateBytes())
+                    .orElse(settings.maxStateBytes());
+            if (usage.stateBytes() > limitBytes) {
+                stateViolations.put(
+                        queryId,
+                        "its state in one task reached %d bytes, and 'max-state' is %d bytes"
+                                .formatted(usage.stateBytes(), limitBytes));
+            }
+            if (!usage.droppedRows().isEmpty()) {
+                droppedRows.put(queryId, usage.droppedRows());
+            }
+        });
+        stateViolations.putAll(
+                findPinnedViolation(usageByQuery, Math.max(MIN_PINNED_LIMIT_BYTES, settings.getMaxResidentBytes())));
+        long minTotalBytes = Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes()) / 8;
+        return new QueryDiagnostics(stateViolations, selectLargestShares(usageByQuery, minTotalBytes), droppedRows);
+    }
+
+    /** Returns the query with the most memory that cannot move to disk, if all together have more than {@code limitBytes}. */
+    private static Map<Integer, String> findPinnedViolation(
+            Map<Integer, TaskGraph.QueryUsage> usageByQuery, long limitBytes) {
+        if (usageByQuery.values().stream()
+                        .mapToLong(TaskGraph.QueryUsage::pinnedShareBytes)
+                        .sum()
+                <= limitBytes) {
+            return Map.of();
+        }
+        Map.Entry<Integer, TaskGraph.QueryUsage> largest = Collections.max(
+                usageByQuery.entrySet(),
+                Comparator.comparingLong(entry -> entry.getValue().pinnedShareBytes()));
+        return Map.of(
+                largest.getKey(),
+                "its largest key and its index of keys on disk need %d bytes of memory in one task, and all queries together may have %d bytes; add workers or heap"
+                        .formatted(largest.getValue().pinnedShareBytes(), limitBytes));
+    }
+
+    private static Map<Integer, Long> selectLargestShares(
+            Map<Integer, TaskGraph.QueryUsage> usageByQuery, long minTotalBytes) {
+        if (usageByQuery.values().stream()
+                        .mapToLong(TaskGraph.QueryUsage::stateShareBytes)
+                        .sum()
+                < minTotalBytes) {
+            return Map.of();
+        }
+        return usageByQuery.entrySet().stream()
+                .map(entry -> Map.entry(entry.getKey(), entry.getValue().stateShareBytes()))
+                .filter(share -> share.getValue() > 0)
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .limit(MAX_SHARE_COUNT)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+}

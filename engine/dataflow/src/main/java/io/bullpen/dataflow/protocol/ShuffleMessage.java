@@ -1,0 +1,24 @@
+package io.bullpen.dataflow.protocol;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.graph.TaskGraph;
+import java.util.List;
+
+/**
+ * What one stage of one task has produced for another task in a step.
+ *
+ * @param rows the input of the receiver's next stage
+ * @param chunks the encoded rows of the outputs that the receiver writes
+ */
+public record ShuffleMessage(int sender, int receiver, ByteSlice rows, List<TaskGraph.OutputChunk> chunks) {
+    public static long countBytes(List<ShuffleMessage> shuffleMessages) {
+        long byteCount = 0;
+        for (ShuffleMessage shuffleMessage : shuffleMessages) {
+            byteCount += shuffleMessage.rows.length();
+            for (TaskGraph.OutputChunk chunk : shuffleMessage.chunks) {
+                byteCount += chunk.records().length();
+            }
+        }
+        return byteCount;
+    }
+}

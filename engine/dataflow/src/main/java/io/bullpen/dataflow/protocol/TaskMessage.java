@@ -1,0 +1,86 @@
+package io.bullpen.dataflow.protocol;
+
+import io.bullpen.data.Position;
+import java.util.List;
+
+/** A message between two tasks of one generation. Steps are numbered from 1. */
+public sealed interface TaskMessage
+        permits TaskMessage.ProgressRequest,
+                TaskMessage.Progress,
+                TaskMessage.StepStart,
+                TaskMessage.Bundle,
+                TaskMessage.OutputCommitted,
+                CheckpointPart {
+    /** Asks a task that started before its parent to repeat its {@link Progress}. */
+    record ProgressRequest() implements TaskMessage {}
+
+    /**
+     * Tells the sequencer what a task, or a subtree of tasks, can do next.
+     *
+     * @param announcedStep the last step that {@code limit} takes into account
+     * @param limit the furthest end of the next step
+     * @param backlogged true if the row budget, not a watermark, determines {@code limit}
+     * @param creditedStep the last step for which the task holds no more than its share of memory
+     * @param stepBytes the larger of the bytes that the task sent and received in that step
+     * @param firstRowNanos the lowest event time of a buffered row, or {@code Long.MAX_VALUE}
+     */
+    record Progress(
+            long announcedStep,
+            Position limit,
+            boolean backlogged,
+            long creditedStep,
+            long stepBytes,
+            long firstRowNanos)
+            implements TaskMessage {
+        /** Returns true if no more than a watermark has changed since {@code previous}. */
+        public boolean differsOnlyInWatermark(Progress previous) {
+            return !backlogged && announcedStep == previous.announcedStep && creditedStep == previous.creditedStep;
+        }
+
+        public Progress combine(Progress other) {
+            Progress limiting = limit.isAbove(other.limit) ? other : this;
+            return new Progress(
+                    Math.min(announcedStep, other.announcedStep),
+                    limiting.limit,
+                    limiting.backlogged,
+                    Math.min(creditedStep, other.creditedStep),
+                    Math.max(stepBytes, other.stepBytes),
+                    Math.min(firstRowNanos, other.firstRowNanos));
+        }
+    }
+
+    /**
+     * Announces a step.
+     *
+     * @param catalogVersion the catalog version that a task must have before it runs the step
+     * @param backlogged true if the row budget ends the step before the watermark
+     * @param nextRowBudget the rows per reader for the step after this one
+     */
+    record StepStart(
+            long step,
+            Position end,
+            long catalogVersion,
+            boolean checkpoint,
+            boolean planChange,
+            boolean backlogged,
+            int nextRowBudget)
+            implements TaskMessage {
+        /** Returns true if a checkpoint or a statement waits for the step's commit, or a backlog has delayed its rows. */
+        public boolean isUrgent() {
+            return checkpoint || planChange || backlogged;
+        }
+    }
+
+    /**
+     * Carries output of {@code stage} over one hop of the {@link Shuffle}.
+     *
+     * @param relayed true on the second hop, on which every shuffle message is for the bundle's receiver
+     * @param continued true if one of the tasks that the bundle speaks for needs another round
+     */
+    record Bundle(
+            long step, int stage, int round, boolean relayed, boolean continued, List<ShuffleMessage> shuffleMessages)
+            implements TaskMessage {}
+
+    /** Reports that a task, or a subtree of tasks, has committed its output up to the open checkpoint. */
+    record OutputCommitted() implements TaskMessage {}
+}

@@ -1,0 +1,76 @@
+package io.bullpen.dataflow.protocol;
+
+import java.nio.file.Path;
+
+/**
+ * The limits and intervals of a task. None of them affects results.
+ *
+ * @param stepIntervalMillis the least time between steps when there is no backlog; it trades latency for batch size
+ * @param latencyTargetMillis the commit latency within which commits are spaced; 0 commits each step at once
+ * @param checkpointIntervalMillis the default of a table's {@code 'checkpoint-interval'}
+ * @param maxStepRows the rows that one reader releases in a step, approximately
+ * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
+ * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
+ * @param maxMemoryBytes a thread's share of the worker's memory account
+ * @param maxStateBytes a thread's share of the state that its worker holds in memory and on disk, if the disk has room.
+ *     It is also the default of a query's {@code 'max-state'}.
+ * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
+ * @param chainLength the number of checkpoints over which all operators write a full snapshot
+ * @param maxSingleRowTasks the most tasks that exchange rows without relays; it must be the same on every worker
+ */
+public record TaskSettings(
+        int stepIntervalMillis,
+        int latencyTargetMillis,
+        int checkpointIntervalMillis,
+        int maxStepRows,
+        long maxStepBytes,
+        long maxBufferedBytes,
+        long maxMemoryBytes,
+        long maxStateBytes,
+        int maxFetchBytes,
+        int chainLength,
+        int maxSingleRowTasks,
+        Path spillDirectory) {
+    public static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 5000;
+
+    public static final int DEFAULT_CHAIN_LENGTH = 6;
+
+    /** Returns the defaults for a task that may use {@code heapBytes} in all. */
+    public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
+        return new TaskSettings(
+                100,
+                1000,
+                DEFAULT_CHECKPOINT_INTERVAL_MILLIS,
+                Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
+                Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
+                Math.clamp(heapBytes >> 2, 1L << 20, 256L << 20),
+                heapBytes / 2,
+                heapBytes * 32,
+                Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
+                DEFAULT_CHAIN_LENGTH,
+                32,
+                spillDirectory);
+    }
+
+    /** Returns the part of {@code maxMemoryBytes} that state may keep for good. */
+    public long getMaxResidentBytes() {
+        return maxMemoryBytes / 5 * 4;
+    }
+
+    public TaskSettings withIntervals(
+            int newStepIntervalMillis, int newLatencyTargetMillis, int newCheckpointIntervalMillis) {
+        return new TaskSettings(
+                newStepIntervalMillis,
+                newLatencyTargetMillis,
+                newCheckpointIntervalMillis,
+                maxStepRows,
+                maxStepBytes,
+                maxBufferedBytes,
+                maxMemoryBytes,
+                maxStateBytes,
+                maxFetchBytes,
+                chainLength,
+                maxSingleRowTasks,
+                spillDirectory);
+    }
+}

@@ -1,0 +1,53 @@
+package io.bullpen.dataflow.protocol;
+
+import io.bullpen.catalog.RowCounts;
+import io.bullpen.catalog.SourcePoint;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of one task. Counters start at 0 in each generation.
+ *
+ * @param committedNanos the event time below which the task's output is committed
+ * @param rowCounts the records that this task has committed
+ * @param recentErrors by query ID, the reason of an evaluation error that this task has committed in the last minutes
+ * @param lastCheckpoint the dataflow's last complete checkpoint, which only task 0 reports
+ */
+public record TaskStatus(
+        int dataflowId,
+        int generation,
+        int taskIndex,
+        long committedNanos,
+        List<PartitionStatus> partitions,
+        RowCounts rowCounts,
+        Map<Integer, String> recentErrors,
+        Map<TaskMetric, Long> metrics,
+        @Nullable CheckpointStatus lastCheckpoint,
+        QueryDiagnostics diagnostics) {
+
+    /**
+     * The progress of one source partition.
+     *
+     * @param stalledMillis the time since its watermark last advanced
+     * @param boundRequest null unless the reader waits for an arrival bound at {@code nextOffset}
+     * @param awaitedSchemaIds the writer schemas that the reader needs from the registry
+     */
+    public record PartitionStatus(
+            int partition,
+            long nextOffset,
+            long endOffset,
+            long watermarkNanos,
+            long stalledMillis,
+            RecentOutcomes outcomes,
+            @Nullable BoundRequest boundRequest,
+            List<Integer> awaitedSchemaIds) {}
+
+    /** A complete checkpoint, with the time from its cut to its completion. */
+    public record CheckpointStatus(
+            long timeNanos,
+            List<SourcePoint> replayPoints,
+            long completedEpochMillis,
+            long durationMillis,
+            long byteCount) {}
+}

@@ -1,0 +1,114 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.ArrivalBound;
+import io.bullpen.catalog.ArrivalBounds;
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.ReadFrontier;
+import io.bullpen.dataflow.protocol.BoundRequest;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.StreamTable;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the event times of one partition with its {@link ArrivalBound}s. The local clock never rejects a record: it
+ * only selects the records that need a bound, so a punctual record costs two comparisons and waits for nothing.
+ */
+final class ArrivalCheck {
+    private final String table;
+    private final int partition;
+    private final long maxSkewNanos;
+    private Catalog catalog = Catalog.EMPTY;
+    private ArrivalBounds bounds = new ArrivalBounds(List.of());
+    private @Nullable ReadFrontier frontier;
+    private long clockNanos;
+
+    /** The bound of the offsets below {@link #rangeEndOffset}, or null if they have none. */
+    private @Nullable ArrivalBound bound;
+
+    private long rangeEndOffset;
+    private long limitNanos;
+    private long observedOffset = Long.MAX_VALUE;
+    private long maxAdmittedNanos = Long.MIN_VALUE;
+    private long minRejectedNanos = Long.MAX_VALUE;
+
+    ArrivalCheck(StreamTable table, int partition) {
+        this.table = table.name();
+        this.partition = partition;
+        maxSkewNanos = Objects.requireNonNullElse(table.maxFutureSkewNanos(), Long.MAX_VALUE);
+    }
+
+    void setCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        bounds = catalog.getStream(table).getArrivalBounds(partition);
+        frontier = null;
+        rangeEndOffset = 0;
+    }
+
+    void setClock(long nowNanos) {
+        clockNanos = nowNanos;
+        rangeEndOffset = 0;
+    }
+
+    /** Returns {@code kind}, or {@code FUTURE_TIMESTAMP} if a bound rejects the record, or {@code UNDECIDED}. */
+    RecordClassifier.Kind checkRecord(
+            RecordClassifier.Kind kind, RecordCursor record, RecordClassifier classifier, long watermarkNanos) {
+        if (record.getOffset() >= rangeEndOffset) {
+            selectRange(record.getOffset());
+        }
+        long timeNanos = classifier.getTimeNanos();
+        if (timeNanos > limitNanos) {
+            if (bound != null) {
+                minRejectedNanos = Math.min(minRejectedNanos, timeNanos);
+                return classifier.rejectRecord(RecordClassifier.Kind.FUTURE_TIMESTAMP, describeRejection(bound));
+            }
+            if (!record.hasLogAppendTime() && !isDecided(record.getOffset(), watermarkNanos)) {
+                return RecordClassifier.Kind.UNDECIDED;
+            }
+        }
+        maxAdmittedNanos = Math.max(maxAdmittedNanos, timeNanos);
+        return kind;
+    }
+
+    /** Returns true if the catalog determines the outcome of the record at {@code offset}, whatever its time. */
+    boolean isDecided(long offset, long watermarkNanos) {
+        if (frontier == null) {
+            frontier = ReadFrontier.of(catalog, table, partition);
+        }
+        return frontier.hasPassed(offset, watermarkNanos);
+    }
+
+    BoundRequest createRequest(long nowNanos) {
+        return new BoundRequest(nowNanos, observedOffset, maxAdmittedNanos, minRejectedNanos);
+    }
+
+    private void selectRange(long offset) {
+        observedOffset = Math.min(observedOffset, offset);
+        Optional<ArrivalBound> next = bounds.findBoundFrom(offset);
+        bound = next.filter(found -> found.offsets().contains(offset)).orElse(null);
+        if (bound == null) {
+            rangeEndOffset = next.map(found -> found.offsets().start()).orElse(Long.MAX_VALUE);
+            limitNanos = addSkew(clockNanos);
+            return;
+        }
+        rangeEndOffset = bound.offsets().end();
+        limitNanos = addSkew(bound.timeNanos());
+        if (bound.offsets().start() > observedOffset) {
+            observedOffset = bound.offsets().start();
+            maxAdmittedNanos = Long.MIN_VALUE;
+            minRejectedNanos = Long.MAX_VALUE;
+        }
+    }
+
+    private long addSkew(long timeNanos) {
+        return Math.min(timeNanos, Long.MAX_VALUE - maxSkewNanos) + maxSkewNanos;
+    }
+
+    private static String describeRejection(ArrivalBound bound) {
+        return "the time is more than 'max-future-skew' after " + Instant.EPOCH.plusNanos(bound.timeNanos())
+                + ", when the record already existed; check the producer's clock";
+    }
+}

@@ -1,0 +1,107 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.StreamTable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * The watermark of one source partition, and the rules that depend on it or on the catalog. Dataflows, previews and the
+ * search for {@code 'latest'} all pass their records through this class, in offset order.
+ */
+public final class PartitionWatermark {
+    private final String table;
+    private final int partition;
+    private final long latenessNanos;
+    private final ArrivalCheck arrivalCheck;
+    private final Queue<SourcePoint> pendingAdvances =
+            new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
+    private List<SourcePoint> knownAdvances = List.of();
+    private long nextAdvanceOffset = Long.MAX_VALUE;
+    private long watermarkNanos;
+
+    /** {@link #setCatalog} and {@link #setClock} must precede the first record. */
+    public PartitionWatermark(StreamTable table, int partition, long watermarkNanos) {
+        this.table = table.name();
+        this.partition = partition;
+        this.watermarkNanos = watermarkNanos;
+        latenessNanos = table.latenessNanos();
+        arrivalCheck = new ArrivalCheck(table, partition);
+    }
+
+    public long getNanos() {
+        return watermarkNanos;
+    }
+
+    /** Takes the recorded advances and arrival bounds. Applying an advance again has no effect. */
+    public void setCatalog(Catalog catalog) {
+        arrivalCheck.setCatalog(catalog);
+        List<SourcePoint> advances = catalog.getStream(table).advances();
+        if (!advances.equals(knownAdvances)) {
+            pendingAdvances.clear();
+            advances.stream()
+                    .filter(advance -> advance.partition() == partition)
+                    .forEach(pendingAdvances::add);
+            updateNextAdvanceOffset();
+        }
+        knownAdvances = advances;
+    }
+
+    /** Takes a wall-clock time at which the next records already existed. */
+    public void setClock(long nowNanos) {
+        arrivalCheck.setClock(nowNanos);
+    }
+
+    /** Applies the recorded advances that precede the record at {@code offset}. */
+    public void applyAdvances(long offset) {
+        while (nextAdvanceOffset <= offset) {
+            raiseWatermark(pendingAdvances.remove().watermarkNanos());
+            updateNextAdvanceOffset();
+        }
+    }
+
+    /**
+     * Returns the final kind of the record for which {@code classifier} has just returned {@code kind}. Only a {@code
+     * ROW} or a {@code HEARTBEAT} raises the watermark.
+     */
+    public RecordClassifier.Kind applyRecord(
+            RecordClassifier.Kind kind, RecordCursor record, RecordClassifier classifier) {
+        applyAdvances(record.getOffset());
+        if (kind != RecordClassifier.Kind.ROW && kind != RecordClassifier.Kind.HEARTBEAT) {
+            return kind;
+        }
+        RecordClassifier.Kind checked = arrivalCheck.checkRecord(kind, record, classifier, watermarkNanos);
+        long timeNanos = classifier.getTimeNanos();
+        if (checked == RecordClassifier.Kind.ROW) {
+            if (classifier.getMinTimeNanos() < watermarkNanos) {
+                return RecordClassifier.Kind.LATE;
+            }
+            raiseWatermark(subtractLateness(Math.min(timeNanos, classifier.getTimeCapNanos())));
+        } else if (checked == RecordClassifier.Kind.HEARTBEAT) {
+            raiseWatermark(Math.min(timeNanos, subtractLateness(classifier.getTimeCapNanos())));
+        }
+        return checked;
+    }
+
+    ArrivalCheck getArrivalCheck() {
+        return arrivalCheck;
+    }
+
+    private void raiseWatermark(long newWatermarkNanos) {
+        watermarkNanos = Math.max(watermarkNanos, newWatermarkNanos);
+    }
+
+    private long subtractLateness(long timeNanos) {
+        return Math.max(timeNanos, Long.MIN_VALUE + latenessNanos) - latenessNanos;
+    }
+
+    private void updateNextAdvanceOffset() {
+        nextAdvanceOffset = pendingAdvances.isEmpty()
+                ? Long.MAX_VALUE
+                : pendingAdvances.element().offset();
+    }
+}

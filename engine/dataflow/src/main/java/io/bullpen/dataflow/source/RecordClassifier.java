@@ -1,0 +1,242 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Vector;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.formats.RecordDecoder;
+import io.bullpen.formats.confluent.ConfluentFormat;
+import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.SourcePartitioning;
+import io.bullpen.plan.table.StreamTable;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes source records and applies every rule that does not depend on the partition's watermark. */
+public final class RecordClassifier {
+    public static final String HEARTBEAT_HEADER = RecordCursor.HEARTBEAT_HEADER;
+    public static final int MAX_VALUE_BYTES = RecordDecoder.MAX_VALUE_BYTES;
+    private static final int MAX_REQUESTED_SCHEMAS = 16;
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private final StreamTable table;
+
+    private final int timeColumnIndex;
+    private final @Nullable SourcePartitioning partitioning;
+    private final boolean usesLogTimestamp;
+    private final boolean usesRegistry;
+    private final long maxFutureSkewNanos;
+    private SchemaHistory history;
+    private RecordDecoder decoder;
+    /** True if a schema was registered after records had named it, so that a record can decode and still be rejected. */
+    private boolean hasLateSchema;
+
+    private int nextIndex;
+    private int rowCount;
+    private long minTimeNanos;
+    private long timeNanos;
+    private long timeCapNanos = Long.MAX_VALUE;
+    private String detail = "";
+
+    /** What a record is. Only {@link PartitionWatermark} finds it late or undecided. The last three kinds are rejected. */
+    public enum Kind {
+        ROW,
+        HEARTBEAT,
+        LATE,
+        /** It is too far ahead of the local clock, and the catalog has no arrival bound for it yet. */
+        UNDECIDED,
+        /** It names a writer schema about which the {@link SchemaHistory} says nothing yet. */
+        UNKNOWN_SCHEMA,
+        INVALID_RECORD,
+        WRONG_PARTITION,
+        FUTURE_TIMESTAMP;
+
+        /** Returns the {@code reason} of a rejected record. */
+        public String toReason() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    public RecordClassifier(StreamEntry stream) {
+        table = stream.table();
+        history = stream.schemaHistory();
+        decoder = new RecordDecoder(table, history);
+        timeColumnIndex = table.timeColumnIndex();
+        partitioning = table.partitioning();
+        usesRegistry = table.format().usesRegistry();
+        setHistory(history);
+        usesLogTimestamp = table.maxFutureSkewNanos() != null;
+        maxFutureSkewNanos = Objects.requireNonNullElse(table.maxFutureSkewNanos(), 0L);
+    }
+
+    public SchemaHistory getHistory() {
+        return history;
+    }
+
+    /** Applies to the records that are decoded from now on. */
+    public void setHistory(SchemaHistory newHistory) {
+        if (!newHistory.schemas().keySet().equals(history.schemas().keySet())) {
+            decoder = new RecordDecoder(table, newHistory);
+        }
+        history = newHistory;
+        hasLateSchema = history.missingSchemas().stream()
+                .anyMatch(missing -> history.schemas().containsKey(missing.id()));
+    }
+
+    /** Returns the unknown schema IDs of the cursor's current record and some successors, past which it moves the cursor. */
+    public SortedSet<Integer> collectUnknownSchemaIds(int partition, RecordCursor record) {
+        SortedSet<Integer> ids = new TreeSet<>();
+        do {
+            int id = readSchemaId(record);
+            if (id >= 0 && !history.isDecided(id, partition, record.getOffset())) {
+                ids.add(id);
+            }
+        } while (ids.size() < MAX_REQUESTED_SCHEMAS && record.advance());
+        return ids;
+    }
+
+    public static int readSchemaId(RecordCursor record) {
+        int start = record.getValueOffset();
+        return ConfluentFormat.readSchemaId(record.getValueArray(), start, start + record.getValueLength());
+    }
+
+    /** Classifies the cursor's current record, and decodes its value into {@code row} of {@code columns}. */
+    public Kind classifyRecord(int partition, RecordCursor record, Vector[] columns, int row) {
+        decodeRecords(partition, record, 1, columns, row);
+        return classifyDecodedRecord(partition, record, columns, row);
+    }
+
+    /**
+     * Decodes the cursor's current record and some of its successors, at most {@code maxCount} in all, into the rows from
+     * {@code firstRow} on. Returns their number.
+     */
+    int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+        nextIndex = 0;
+        return decoder.decodeRecords(partition, record, maxCount, columns, firstRow);
+    }
+
+    /** Classifies the cursor's current record, which is the next of the last {@link #decodeRecords} and starts in {@code row}. */
+    Kind classifyDecodedRecord(int partition, RecordCursor record, Vector[] columns, int row) {
+        int index = nextIndex++;
+        rowCount = decoder.getRowCount(index);
+        if (record.getValueLength() < 0) {
+            return classifyHeartbeat(record);
+        }
+        if (record.getValueLength() > MAX_VALUE_BYTES) {
+            return rejectRecord(
+                    Kind.INVALID_RECORD,
+                    "the value has %d bytes; the limit is %d".formatted(record.getValueLength(), MAX_VALUE_BYTES));
+        }
+        String problem = decoder.getProblem(index);
+        if (usesRegistry && (problem != null || hasLateSchema)) {
+            int id = readSchemaId(record);
+            if (history.isMissing(id, partition, record.getOffset())) {
+                return rejectRecord(Kind.INVALID_RECORD, "schema " + id + " was not in the registry");
+            }
+            if (id >= 0 && !history.schemas().containsKey(id)) {
+                return Kind.UNKNOWN_SCHEMA;
+            }
+        }
+        if (problem != null) {
+            return rejectRecord(Kind.INVALID_RECORD, problem);
+        }
+        Kind kind = checkRow(partition, columns, row);
+        timeNanos = columns[timeColumnIndex].getWords()[row];
+        minTimeNanos = timeNanos;
+        if (rowCount > 1) {
+            kind = checkAllRows(partition, columns, row);
+        }
+        return kind == Kind.ROW ? checkLogTimestamp(record, kind) : kind;
+    }
+
+    /** Returns the number of rows that the last record occupies. */
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the lowest event time among the rows of the last record. */
+    long getMinTimeNanos() {
+        return minTimeNanos;
+    }
+
+    /** Returns the highest event time among the rows of the last record, or the watermark that the last heartbeat declares. */
+    public long getTimeNanos() {
+        return timeNanos;
+    }
+
+    /** Returns the largest event time by which the last row or heartbeat may advance the watermark. */
+    public long getTimeCapNanos() {
+        return timeCapNanos;
+    }
+
+    /** Returns why the last record was rejected. */
+    public String getDetail() {
+        return detail;
+    }
+
+    private Kind checkRow(int partition, Vector[] columns, int row) {
+        if (columns[timeColumnIndex].getMark(row) != Vector.PRESENT) {
+            return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
+        }
+        if (partitioning != null
+                && partitioning.computePartition(columns[partitioning.columnIndex()], row) != partition) {
+            return rejectRecord(
+                    Kind.WRONG_PARTITION, "the 'partitioned-by' column does not hash to partition " + partition);
+        }
+        return Kind.ROW;
+    }
+
+    private Kind checkAllRows(int partition, Vector[] columns, int firstRow) {
+        Kind kind = Kind.ROW;
+        for (int row = firstRow; row < firstRow + rowCount && kind != Kind.INVALID_RECORD; row++) {
+            Kind rowKind = checkRow(partition, columns, row);
+            kind = rowKind == Kind.ROW ? kind : rowKind;
+            timeNanos = Math.max(timeNanos, columns[timeColumnIndex].getWords()[row]);
+            minTimeNanos = Math.min(minTimeNanos, columns[timeColumnIndex].getWords()[row]);
+        }
+        return kind;
+    }
+
+    private Kind classifyHeartbeat(RecordCursor record) {
+        ByteSlice header = record.findHeader(HEARTBEAT_HEADER);
+        if (header == null) {
+            return rejectRecord(
+                    Kind.INVALID_RECORD, "the value is null and there is no " + HEARTBEAT_HEADER + " header");
+        }
+        try {
+            timeNanos = Duration.between(Instant.EPOCH, Instant.parse(header.decodeUtf8()))
+                    .toNanos();
+        } catch (DateTimeException | ArithmeticException _) {
+            return rejectRecord(
+                    Kind.INVALID_RECORD, "the " + HEARTBEAT_HEADER + " header is not an ISO-8601 timestamp");
+        }
+        return checkLogTimestamp(record, Kind.HEARTBEAT);
+    }
+
+    private Kind checkLogTimestamp(RecordCursor record, Kind kind) {
+        if (!usesLogTimestamp) {
+            return kind;
+        }
+        long logNanos =
+                Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
+        if (timeNanos > logNanos && timeNanos - maxFutureSkewNanos > logNanos) {
+            return rejectRecord(
+                    Kind.FUTURE_TIMESTAMP,
+                    "the time is more than 'max-future-skew' after the record's timestamp "
+                            + Instant.ofEpochMilli(record.getTimestampMillis()));
+        }
+        timeCapNanos = logNanos + NANOS_PER_MILLI;
+        return kind;
+    }
+
+    Kind rejectRecord(Kind kind, String problem) {
+        detail = problem;
+        return kind;
+    }
+}

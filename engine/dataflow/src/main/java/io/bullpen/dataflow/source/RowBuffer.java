@@ -1,0 +1,266 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.data.Position;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.Step;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a reader's accepted rows until a step releases them. Rows are never sorted in memory; instead, an ordered
+ * sample of their positions tells how far a step may go for a given number of rows.
+ */
+public final class RowBuffer implements AutoCloseable {
+    /** Each this many bytes of a record count as one more row, so that row budgets also bound bytes. */
+    private static final int BYTES_PER_WEIGHT = 256;
+
+    /** Is below the capacity of a batch, because a step gathers the rows of each chunk that it covers only in part. */
+    private static final int MAX_CHUNK_ROWS = 4096;
+
+    /** Each query may copy the strings of a large record, so its bytes count up to this many times. */
+    private static final int MAX_WEIGHT_FACTOR = 16;
+
+    private static final int MIN_DICTIONARY_BYTES = 1 << 18;
+
+    private static final int DICTIONARY_DIVISOR = 32;
+
+    private final StreamTable table;
+    private final TaskSettings settings;
+    private final int chunkCapacity;
+    private final int sampleStride;
+    private final int fixedRowBytes;
+    private final Queue<RowChunk> closedChunks =
+            new PriorityQueue<>(Comparator.comparingLong(RowChunk::getMinTimeNanos));
+    private final Deque<RowChunk> freeChunks = new ArrayDeque<>();
+    private final List<SpilledRun> spilledRuns = new ArrayList<>();
+    /** One position for every {@link #sampleStride} rows that no announced step covers, with the strides that it stands for. */
+    private final NavigableMap<Position, Integer> samples = new TreeMap<>();
+
+    private final int[] selection;
+    private final Vector[] gathered;
+
+    /** Receives the records of a table with arrays, whose rows may not fit the open chunk. */
+    private final @Nullable RowChunk stagedChunk;
+
+    private RowChunk openChunk;
+    private long closedBytes;
+    private int weightSinceSample;
+
+    RowBuffer(StreamTable table, TaskSettings settings) {
+        this.table = table;
+        this.settings = settings;
+        chunkCapacity = Math.min(MAX_CHUNK_ROWS, settings.maxStepRows());
+        sampleStride = Math.max(1, settings.maxStepRows() / 256);
+        fixedRowBytes = (table.columns().size() + 1) * Long.BYTES;
+        selection = new int[chunkCapacity];
+        gathered = new RowChunk(table).getColumns();
+        stagedChunk = table.hasArrays() ? new RowChunk(table) : null;
+        openChunk = new RowChunk(table);
+        openChunk.reset(chunkCapacity, openChunk);
+    }
+
+    /** Returns the vectors into which the next records are decoded, from {@link #getFirstDecodedRow} on. */
+    Vector[] beginDecoding() {
+        return stagedChunk == null ? openChunk.getColumns() : stagedChunk.beginStaging(openChunk);
+    }
+
+    int getFirstDecodedRow() {
+        return stagedChunk == null ? openChunk.getRowCount() : 0;
+    }
+
+    int getFreeRowCount() {
+        return chunkCapacity - openChunk.getRowCount();
+    }
+
+    /** Keeps a decoded {@code row}, and discards the decoded rows before it. */
+    void acceptRow(int row, long timeNanos, long sequence, int recordBytes) {
+        if (stagedChunk != null) {
+            openChunk.copyRow(stagedChunk, row);
+        } else if (row != openChunk.getRowCount()) {
+            openChunk.moveRow(row);
+        }
+        // The strings of a large record are in a dictionary whose capacity doubles.
+        int extraWeight = recordBytes / BYTES_PER_WEIGHT;
+        openChunk.acceptRow(timeNanos, sequence, fixedRowBytes + (extraWeight == 0 ? 0 : 2 * recordBytes));
+        weightSinceSample += 1 + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR);
+        if (weightSinceSample >= sampleStride) {
+            samples.put(new Position(timeNanos, sequence), weightSinceSample / sampleStride);
+            weightSinceSample = 0;
+        }
+        if (openChunk.getRowCount() == chunkCapacity) {
+            closeOpenChunk();
+        }
+    }
+
+    /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
+    public Position findLimit(int rowCount) {
+        int remainingStrides = Math.max(1, rowCount / sampleStride);
+        for (Map.Entry<Position, Integer> sample : samples.entrySet()) {
+            if (remainingStrides <= 0) {
+                return sample.getKey();
+            }
+            remainingStrides -= sample.getValue();
+        }
+        return Position.atTime(Long.MAX_VALUE);
+    }
+
+    /** Returns the lowest event time of a row that no step has released, or {@code Long.MAX_VALUE}. */
+    public long findFirstTimeNanos() {
+        long timeNanos = openChunk.getMinTimeNanos();
+        for (SpilledRun run : spilledRuns) {
+            timeNanos = Math.min(timeNanos, run.getFirstTimeNanos());
+        }
+        return closedChunks.isEmpty()
+                ? timeNanos
+                : Math.min(timeNanos, closedChunks.element().getMinTimeNanos());
+    }
+
+    /** Returns the watermark above which a partition contributes nothing to the next two steps. */
+    long findHorizonNanos() {
+        return findLimit(2 * settings.maxStepRows()).timeNanos();
+    }
+
+    public void onStepAnnounced(Position end) {
+        samples.headMap(end).clear();
+    }
+
+    /** Returns the rows of {@code step}, and forgets them as they are read. Steps are released in order. */
+    public TaskGraph.SourceRows releaseRows(Step step) {
+        return new Release(step);
+    }
+
+    /** Moves all rows to disk, as one sorted run, if they exceed the memory limit. */
+    void spillIfFull() {
+        // Late and rejected records add to the dictionaries too, without ever filling the open chunk.
+        if (hasFullDictionary(openChunk)) {
+            closeOpenChunk();
+        }
+        if (getBufferedBytes() > settings.maxBufferedBytes()) {
+            closeOpenChunk();
+            spilledRuns.add(new SpilledRun(settings.spillDirectory(), closedChunks, chunkCapacity));
+            closedChunks.clear();
+            closedBytes = 0;
+        }
+    }
+
+    public long getBufferedBytes() {
+        return closedBytes + openChunk.getByteCount();
+    }
+
+    public long getSpilledBytes() {
+        return spilledRuns.stream().mapToLong(SpilledRun::getFileBytes).sum();
+    }
+
+    @Override
+    public void close() {
+        spilledRuns.forEach(SpilledRun::close);
+    }
+
+    private void closeOpenChunk() {
+        RowChunk full = openChunk;
+        openChunk = allocateChunk();
+        storeChunk(full);
+    }
+
+    private RowChunk allocateChunk() {
+        RowChunk chunk = freeChunks.isEmpty() ? new RowChunk(table) : freeChunks.removeLast();
+        chunk.reset(chunkCapacity, openChunk);
+        for (Vector column : chunk.getColumns()) {
+            if (column.getType().kind() == TypeKind.VARCHAR && isFull(column.getDictionary())) {
+                column.setDictionary(new StringDictionary());
+            }
+        }
+        return chunk;
+    }
+
+    /** Expressions and exchanges cache results for each entry, so a small heap needs small dictionaries. */
+    private boolean isFull(StringDictionary dictionary) {
+        return dictionary.isFull()
+                || dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, settings.maxMemoryBytes() / DICTIONARY_DIVISOR));
+    }
+
+    private void storeChunk(RowChunk chunk) {
+        if (chunk.getMinTimeNanos() != Long.MAX_VALUE) {
+            closedChunks.add(chunk);
+            closedBytes += chunk.getByteCount();
+        } else if (freeChunks.size() * chunkCapacity < 2 * settings.maxStepRows() && !hasFullDictionary(chunk)) {
+            freeChunks.addLast(chunk);
+        }
+    }
+
+    private boolean hasFullDictionary(RowChunk chunk) {
+        for (Vector column : chunk.getColumns()) {
+            if (column.getType().kind() == TypeKind.VARCHAR && isFull(column.getDictionary())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Visits the chunks that overlap one step, and presents each one's rows of that step as a batch. */
+    private final class Release implements TaskGraph.SourceRows {
+        private final Step step;
+        private final Deque<RowChunk> remaining = new ArrayDeque<>();
+        private final BitSet gatheredColumns = new BitSet();
+        private RowChunk current = openChunk;
+        private int rowCount;
+
+        Release(Step step) {
+            this.step = step;
+            long endNanos = step.end().timeNanos();
+            while (!closedChunks.isEmpty() && closedChunks.element().getMinTimeNanos() <= endNanos) {
+                remaining.add(closedChunks.remove());
+                closedBytes -= remaining.getLast().getByteCount();
+            }
+            for (SpilledRun run : spilledRuns) {
+                while (run.hasBlockBelow(step.end())) {
+                    remaining.add(run.readBlock(allocateChunk()));
+                }
+            }
+            spilledRuns.removeIf(SpilledRun::closeIfExhausted);
+            remaining.add(openChunk);
+        }
+
+        @Override
+        public int loadBatch() {
+            gatheredColumns.clear();
+            rowCount = 0;
+            while (rowCount == 0 && !remaining.isEmpty()) {
+                current = remaining.remove();
+                rowCount = current.releaseRows(step, selection);
+                // The last chunk is the open one. A freed chunk stays intact until the reader decodes again.
+                if (!remaining.isEmpty()) {
+                    storeChunk(current);
+                }
+            }
+            return rowCount;
+        }
+
+        @Override
+        public Vector getColumn(int index) {
+            if (rowCount == current.getRowCount()) {
+                return current.getColumns()[index];
+            }
+            if (!gatheredColumns.get(index)) {
+                gatheredColumns.set(index);
+                gathered[index].gather(current.getColumns()[index], selection, rowCount);
+            }
+            return gathered[index];
+        }
+    }
+}

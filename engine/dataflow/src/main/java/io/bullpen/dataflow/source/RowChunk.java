@@ -1,0 +1,127 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.data.Column;
+import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.Step;
+import java.util.stream.Stream;
+
+/** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no accepted row is moved. */
+public final class RowChunk {
+    /** The table's columns, then the sequence. */
+    private final Vector[] columns;
+
+    private final Vector times;
+    private final Vector sequences;
+    private int rowCount;
+    private long byteCount;
+    private long minTimeNanos = Long.MAX_VALUE;
+
+    public RowChunk(StreamTable table) {
+        columns = Stream.concat(table.columns().stream().map(Column::type), Stream.of(SqlType.BIGINT))
+                .map(Vector::new)
+                .toArray(Vector[]::new);
+        times = columns[table.timeColumnIndex()];
+        sequences = columns[columns.length - 1];
+    }
+
+    /** Empties the chunk, and continues the dictionaries of {@code predecessor} unless they are full. */
+    public void reset(int capacity, RowChunk predecessor) {
+        for (int index = 0; index < columns.length; index++) {
+            columns[index].reset(capacity);
+            if (columns[index].getType().kind() == TypeKind.VARCHAR) {
+                StringDictionary dictionary = predecessor.columns[index].getDictionary();
+                columns[index].setDictionary(dictionary.isFull() ? new StringDictionary() : dictionary);
+            }
+        }
+        rowCount = 0;
+        byteCount = 0;
+        minTimeNanos = Long.MAX_VALUE;
+    }
+
+    public Vector[] getColumns() {
+        return columns;
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the lowest time of an unreleased row, or {@code Long.MAX_VALUE} if there is none. */
+    public long getMinTimeNanos() {
+        return minTimeNanos;
+    }
+
+    public Position getPosition(int row) {
+        return new Position(times.getWords()[row], sequences.getWords()[row]);
+    }
+
+    /** Copies a decoded row to index {@link #getRowCount}, because rows before it were not accepted. */
+    void moveRow(int row) {
+        for (Vector column : columns) {
+            column.setMark(rowCount, column.getMark(row));
+            column.setWide(rowCount, column.getHighWord(row), column.getWords()[row]);
+        }
+    }
+
+    /** Empties this chunk, and makes it the place to decode records whose rows are then copied to {@code target}. */
+    public Vector[] beginStaging(RowChunk target) {
+        reset(0, target);
+        return columns;
+    }
+
+    /** Copies {@code row} of {@code staged} to index {@link #getRowCount}, and returns its event time. */
+    public long copyRow(RowChunk staged, int row) {
+        for (int index = 0; index < columns.length - 1; index++) {
+            Vector source = staged.columns[index];
+            Vector target = columns[index];
+            long word = source.getWords()[row];
+            target.setMark(rowCount, source.getMark(row));
+            target.setWide(rowCount, source.getHighWord(row), word);
+            if (source.getType().kind() == TypeKind.VARCHAR && source.getDictionary() != target.getDictionary()) {
+                target.getWords()[rowCount] = source.getMark(row) == Vector.PRESENT
+                        ? target.getDictionary().intern(source.getDictionary(), (int) word)
+                        : 0;
+            }
+        }
+        return times.getWords()[rowCount];
+    }
+
+    /** Keeps the row that has been decoded at index {@link #getRowCount}. */
+    public void acceptRow(long timeNanos, long sequence, int rowBytes) {
+        sequences.getWords()[rowCount++] = sequence;
+        byteCount += rowBytes;
+        minTimeNanos = Math.min(minTimeNanos, timeNanos);
+    }
+
+    /** Writes the indexes of the rows in {@code step} to {@code selection}, and returns their count. */
+    public int releaseRows(Step step, int[] selection) {
+        long[] timeWords = times.getWords();
+        long startNanos = step.start().timeNanos();
+        long endNanos = step.end().timeNanos();
+        long remainingMinNanos = Long.MAX_VALUE;
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long timeNanos = timeWords[row];
+            boolean afterStart = timeNanos > startNanos;
+            boolean beforeEnd = timeNanos < endNanos;
+            if (timeNanos == startNanos || timeNanos == endNanos) {
+                afterStart = !step.start().isAbove(timeNanos, sequences.getWords()[row]);
+                beforeEnd = step.end().isAbove(timeNanos, sequences.getWords()[row]);
+            }
+            selection[count] = row;
+            count += (afterStart ? 1 : 0) & (beforeEnd ? 1 : 0);
+            remainingMinNanos = Math.min(remainingMinNanos, beforeEnd ? Long.MAX_VALUE : timeNanos);
+        }
+        minTimeNanos = remainingMinNanos;
+        return count;
+    }
+}

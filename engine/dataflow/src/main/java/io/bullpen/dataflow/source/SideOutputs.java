@@ -1,0 +1,92 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.Json;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.EncodedRecords;
+import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.RecordCursor;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Passes late and rejected records to the sink, unless an earlier generation or another dataflow commits them. */
+final class SideOutputs {
+    private static final Json JSON = new Json();
+
+    private final TaskContext context;
+    private final StreamEntry stream;
+    private final TransactionalSink sink;
+
+    SideOutputs(TaskContext context, StreamEntry stream, TransactionalSink sink) {
+        this.context = context;
+        this.stream = stream;
+        this.sink = sink;
+    }
+
+    void addLate(SourcePartition partition, RecordCursor record, long timeNanos) {
+        context.addToMetric(TaskMetric.LATE_RECORDS, 1);
+        LogPartition target = context.host()
+                .getNamespace()
+                .getLatePartition(context.dataflow().table());
+        addRecord(target, partition, record, "late", "event time " + formatTime(timeNanos) + " is below the watermark");
+    }
+
+    void addRejected(SourcePartition partition, RecordCursor record, RecordClassifier.Kind kind, String detail) {
+        context.addToMetric(TaskMetric.REJECTED_RECORDS, 1);
+        LogPartition target = context.host()
+                .getNamespace()
+                .getRejectedPartition(context.dataflow().table());
+        addRecord(target, partition, record, kind.toReason(), detail);
+    }
+
+    private void addRecord(
+            LogPartition target, SourcePartition partition, RecordCursor record, String reason, String detail) {
+        if (!isOwned(partition.getIndex(), record.getOffset())) {
+            return;
+        }
+        long watermarkNanos = partition.getWatermarkNanos();
+        SideRecord value = new SideRecord(
+                partition.getIndex(),
+                record.getOffset(),
+                reason,
+                detail,
+                watermarkNanos == Long.MIN_VALUE ? null : formatTime(watermarkNanos),
+                copyBytes(record.getKey()),
+                copyBytes(record.getValue()));
+        ByteWriter encoded = new ByteWriter();
+        EncodedRecords.appendRecord(encoded, null, JSON.encodeValue(value));
+        sink.addSideOutput(partition.getIndex(), record.getOffset(), new RecordChunk(target, encoded.toSlice()));
+    }
+
+    private boolean isOwned(int partition, long offset) {
+        boolean covered = context.dataflow()
+                .findSideOutputRange(partition)
+                .filter(range -> range.contains(offset))
+                .isPresent();
+        return covered
+                && stream.committedSideOutputs().getOrDefault(partition, List.of()).stream()
+                        .noneMatch(committed -> committed.contains(offset))
+                && offset >= context.generation().recovery().sideOutputOffsets().getOrDefault(partition, 0L);
+    }
+
+    private static String formatTime(long timeNanos) {
+        return Instant.EPOCH.plusNanos(timeNanos).toString();
+    }
+
+    /** Truncates an oversized key or value, because a side record that its topic refuses would stop the dataflow. */
+    private static byte @Nullable [] copyBytes(@Nullable ByteSlice slice) {
+        return slice == null
+                ? null
+                : new ByteSlice(
+                                slice.array(),
+                                slice.offset(),
+                                Math.min(slice.length(), RecordClassifier.MAX_VALUE_BYTES))
+                        .copyBytes();
+    }
+}

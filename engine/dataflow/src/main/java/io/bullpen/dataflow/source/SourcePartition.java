@@ -1,0 +1,127 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+
+/** The read offset and the watermark of one source partition. */
+final class SourcePartition {
+    private final int index;
+    private final PartitionWatermark watermark;
+    private final PartitionMonitor monitor;
+    /** The fetches that may hold unreleased rows, oldest first. */
+    private final Deque<Segment> segments = new ArrayDeque<>();
+
+    private long nextOffset;
+    private int lastLeaderEpoch = ReadPosition.UNKNOWN_EPOCH;
+    private long endOffset;
+    private boolean awaitingBound;
+    private List<Integer> awaitedSchemaIds = List.of();
+    private RecordCounts counts;
+    private String lastRejection = "";
+
+    private record Segment(SourcePoint start, long maxTimeNanos) {}
+
+    SourcePartition(StreamTable table, SourcePoint start, long nowMillis) {
+        index = start.partition();
+        nextOffset = start.offset();
+        endOffset = start.offset();
+        watermark = new PartitionWatermark(table, index, start.watermarkNanos());
+        counts = start.counts();
+        monitor = new PartitionMonitor(start, nowMillis);
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    long getWatermarkNanos() {
+        return watermark.getNanos();
+    }
+
+    PartitionWatermark getWatermark() {
+        return watermark;
+    }
+
+    /** Returns true if the next record cannot be classified until the catalog has an arrival bound or a schema for it. */
+    boolean isAwaitingCatalog() {
+        return awaitingBound || !awaitedSchemaIds.isEmpty();
+    }
+
+    /** Returns the next offset to read, with the watermark and the counts before it. */
+    SourcePoint getPoint() {
+        return new SourcePoint(index, nextOffset, watermark.getNanos(), counts);
+    }
+
+    ReadPosition getReadPosition() {
+        return new ReadPosition(nextOffset, lastLeaderEpoch);
+    }
+
+    void addCounts(RecordCounts fetchedCounts) {
+        counts = counts.plus(fetchedCounts);
+    }
+
+    void onCatalog(Catalog catalog) {
+        watermark.setCatalog(catalog);
+        watermark.applyAdvances(nextOffset);
+        awaitingBound = awaitingBound && !watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos());
+    }
+
+    void setLastRejection(String detail) {
+        lastRejection = detail;
+    }
+
+    void awaitSchemas(Collection<Integer> ids) {
+        awaitedSchemaIds = List.copyOf(ids);
+    }
+
+    void awaitBound() {
+        awaitingBound = true;
+    }
+
+    /** Records a fetch that began at {@code start} and whose accepted rows have at most {@code maxTimeNanos}. */
+    void finishFetch(SourcePoint start, long maxTimeNanos, FetchedRecords fetched) {
+        if (maxTimeNanos
+                > (segments.isEmpty() ? Long.MIN_VALUE : segments.getLast().maxTimeNanos())) {
+            segments.addLast(new Segment(start, maxTimeNanos));
+        }
+        if (fetched.nextOffset() > nextOffset) {
+            nextOffset = fetched.nextOffset();
+            lastLeaderEpoch = fetched.lastLeaderEpoch();
+        }
+        endOffset = Math.max(nextOffset, fetched.endOffset());
+        watermark.applyAdvances(nextOffset);
+    }
+
+    /** Returns a point no later than the first accepted row at or above {@code released}. */
+    SourcePoint advanceReplayPoint(Position released) {
+        while (!segments.isEmpty() && segments.getFirst().maxTimeNanos() < released.timeNanos()) {
+            segments.removeFirst();
+        }
+        return segments.isEmpty() ? getPoint() : segments.getFirst().start();
+    }
+
+    TaskStatus.PartitionStatus sampleStatus(Scheduler clock) {
+        long nowMillis = clock.getElapsedMillis();
+        monitor.addSample(getPoint(), nowMillis);
+        return new TaskStatus.PartitionStatus(
+                index,
+                nextOffset,
+                endOffset,
+                watermark.getNanos(),
+                nowMillis - monitor.getLastAdvanceMillis(),
+                monitor.computeOutcomes(counts, lastRejection),
+                awaitingBound ? watermark.getArrivalCheck().createRequest(clock.getEpochNanos()) : null,
+                awaitedSchemaIds);
+    }
+}

@@ -1,0 +1,341 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.archive.ArchiveTopic;
+import io.bullpen.dataflow.archive.FallbackReader;
+import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.protocol.MissingData;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.SequenceLayout;
+import io.bullpen.statistics.RowSampler;
+import io.bullpen.statistics.SampleReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a task's source partitions, maintains their watermarks, and puts the accepted rows in a {@link RowBuffer}. */
+public final class SourceReader {
+    private static final int FETCH_WAIT_MILLIS = 50;
+
+    /** The records of a fetch beyond this many times its requested bytes are fetched again later. */
+    private static final long MAX_DECOMPRESSION_RATIO = 16;
+
+    private static final int BUFFER_CHECK_BYTES = 1 << 18;
+
+    private final TaskContext context;
+    private final StreamEntry stream;
+    private final TransactionalSink sink;
+    private final Runnable progressListener;
+    private final List<SourcePartition> partitions = new ArrayList<>();
+    private final RecordClassifier classifier;
+    private final SideOutputs sideOutputs;
+    private final TruncationGuard truncationGuard;
+    private final RowBuffer buffer;
+    private final RowSampler sampler;
+    private final SequenceLayout sequences;
+    private @Nullable LogReader reader;
+
+    private long catalogVersion;
+    private long heldVersion = -1;
+    private long maxFetchedTimeNanos;
+    private long consumedBytes;
+    private long undecidedOffset;
+    private boolean fetching;
+    private long fetchStartMillis;
+    private @Nullable Runnable heldFetch;
+
+    public SourceReader(TaskContext context, StreamEntry stream, TransactionalSink sink, Runnable progressListener) {
+        this.context = context;
+        this.stream = stream;
+        this.sink = sink;
+        this.progressListener = progressListener;
+        classifier = new RecordClassifier(stream);
+        sequences = SequenceLayout.of(stream.table());
+        sideOutputs = new SideOutputs(context, stream, sink);
+        truncationGuard =
+                new TruncationGuard(stream.table().topic(), context.generation().recovery());
+        buffer = new RowBuffer(stream.table(), context.getSettings());
+        context.scope().addCloseAction(buffer::close);
+        sampler = new RowSampler(
+                stream.table(),
+                context.id().index(),
+                context.getTaskCount(),
+                Math.min(context.getTaskCount(), stream.partitionCount()));
+        context.scope()
+                .schedulePeriodically(
+                        SampleReport.INTERVAL_MILLIS,
+                        () -> sampler.takeReport()
+                                .ifPresent(report -> context.host().reportSample(context.id(), report)));
+        Map<Integer, SourcePoint> replayPoints = new HashMap<>();
+        context.getCheckpoint().replayPoints().forEach(point -> replayPoints.put(point.partition(), point));
+        for (int index = 0; index < stream.partitionCount(); index++) {
+            if (stream.getReaderTask(index, context.getTaskCount())
+                    == context.id().index()) {
+                SourcePoint start = replayPoints.getOrDefault(index, new SourcePoint(index, 0, Long.MIN_VALUE));
+                partitions.add(new SourcePartition(
+                        stream.table(), start, context.scope().getElapsedMillis()));
+            }
+        }
+    }
+
+    public RowBuffer getBuffer() {
+        return buffer;
+    }
+
+    public void onCatalog(Catalog catalog) {
+        catalogVersion = catalog.version();
+        partitions.forEach(partition -> partition.onCatalog(catalog));
+        SchemaHistory history = catalog.getStream(stream.table().name()).schemaHistory();
+        if (!history.equals(classifier.getHistory())) {
+            classifier.setHistory(history);
+            partitions.forEach(partition -> partition.awaitSchemas(List.of()));
+        }
+        Runnable released = heldFetch;
+        if (released != null && catalogVersion > heldVersion) {
+            heldFetch = null;
+            released.run();
+        }
+    }
+
+    /** Consumes no record until the catalog is newer than {@code version}. */
+    public void holdRecords(long version) {
+        heldVersion = Math.max(heldVersion, version);
+    }
+
+    /** Returns the lowest partition watermark, or {@code Long.MAX_VALUE} if this task reads no partition. */
+    public long getWatermarkNanos() {
+        return partitions.stream()
+                .mapToLong(partition ->
+                        truncationGuard.limitWatermark(partition.getIndex(), partition.getWatermarkNanos()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns where each partition must be read from to find every row at or above {@code released}. */
+    public List<SourcePoint> advanceReplayPoints(Position released) {
+        return partitions.stream()
+                .map(partition -> partition.advanceReplayPoint(released))
+                .toList();
+    }
+
+    public long getFetchWaitMillis() {
+        return fetching && heldFetch == null ? context.scope().getElapsedMillis() - fetchStartMillis : 0;
+    }
+
+    public List<TaskStatus.PartitionStatus> sampleStatus() {
+
+        return partitions.stream()
+                .map(partition -> partition.sampleStatus(context.scope()))
+                .toList();
+    }
+
+    /** Fetches the partitions that the next steps need. The others are ahead, and their backlog stays in the log. */
+    public void tryFetch() {
+        if (fetching || sink.isFull()) {
+            return;
+        }
+        long horizonNanos = buffer.findHorizonNanos();
+        List<SourcePartition> selected = partitions.stream()
+                .filter(partition -> partition.getWatermarkNanos() <= horizonNanos && !partition.isAwaitingCatalog())
+                .toList();
+        if (selected.isEmpty()) {
+            return;
+        }
+        fetching = true;
+        fetchStartMillis = context.scope().getElapsedMillis();
+        if (reader == null) {
+            openReader();
+            return;
+        }
+        int maxBytes = Math.max(1, context.getSettings().maxFetchBytes() / partitions.size());
+        List<PartitionFetch> requests = selected.stream()
+                .map(partition -> createFetch(partition, partition.getReadPosition(), maxBytes))
+                .toList();
+
+        context.scope()
+                .whenDone(
+                        reader.fetch(requests, FETCH_WAIT_MILLIS),
+                        results -> onFetched(selected, results),
+                        this::onFetchFailure);
+    }
+
+    /**
+     * Confirms that the log still has what earlier generations read. A replay would not notice that a partition was
+     * truncated and has grown again, and would skip the new records at the old offsets.
+     */
+    private void openReader() {
+        reader = new FallbackReader(
+                context.host().getLog(),
+                new ArchiveTopic(context.host()
+                        .getNamespace()
+                        .getArchiveTopic(context.id().dataflowId())));
+        context.scope().addCloseAction(reader::close);
+        Map<Integer, ReadPosition> inherited = context.generation().recovery().readPositions();
+        List<PartitionFetch> requests = partitions.stream()
+                .map(partition -> createFetch(
+                        partition, inherited.getOrDefault(partition.getIndex(), partition.getReadPosition()), 1))
+                .toList();
+        context.scope().whenDone(reader.fetch(requests, 0), _ -> resumeFetching(), this::onFetchFailure);
+    }
+
+    private PartitionFetch createFetch(SourcePartition partition, ReadPosition position, int maxBytes) {
+        return new PartitionFetch(
+                new LogPartition(stream.table().topic(), partition.getIndex()),
+                stream.topicId(),
+                position.offset(),
+                maxBytes,
+                position.leaderEpoch());
+    }
+
+    private void resumeFetching() {
+        fetching = false;
+        tryFetch();
+    }
+
+    private void onFetchFailure(Throwable failure) {
+        context.scope().fail(MissingData.translateFailure("source records", failure));
+    }
+
+    private void onFetched(List<SourcePartition> selected, List<FetchedRecords> results) {
+        if (catalogVersion <= heldVersion) {
+            heldFetch = () -> onFetched(selected, results);
+            return;
+        }
+        boolean behind = false;
+        for (int index = 0; index < selected.size(); index++) {
+            FetchedRecords fetched = results.get(index);
+            behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
+                    && fetched.nextOffset() < fetched.endOffset();
+            consumeRecords(
+                    selected.get(index),
+                    fetched,
+                    MAX_DECOMPRESSION_RATIO * context.getSettings().maxFetchBytes() / selected.size());
+        }
+        buffer.spillIfFull();
+        sink.flush();
+        progressListener.run();
+        // At the end of the log, an immediate fetch would pay a request's cost for a few records.
+        long nextFetchMillis = behind ? fetchStartMillis : fetchStartMillis + context.getStepIntervalMillis() / 4;
+        context.scope()
+                .schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), this::resumeFetching);
+    }
+
+    private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {
+        consumedBytes = 0;
+        long checkedBytes = 0;
+        FetchedRecords consumed = fetched;
+        SourcePoint start = partition.getPoint();
+        maxFetchedTimeNanos = Long.MIN_VALUE;
+        sequences.checkRange(partition.getIndex(), fetched.nextOffset());
+        RecordCursor record = fetched.records();
+        partition.getWatermark().setClock(context.scope().getEpochNanos());
+        while (!partition.isAwaitingCatalog() && record.advance()) {
+            if (consumedBytes > maxBytes) {
+                consumed = fetched.truncateAt(record.getOffset());
+                break;
+            }
+            if (consumedBytes > checkedBytes + BUFFER_CHECK_BYTES) {
+                checkedBytes = consumedBytes;
+                buffer.spillIfFull();
+            }
+            Vector[] columns = buffer.beginDecoding();
+            int firstRow = buffer.getFirstDecodedRow();
+            int maxCount =
+                    Math.clamp(BUFFER_CHECK_BYTES / Math.max(1, record.getValueLength()), 1, buffer.getFreeRowCount());
+            int count = classifier.decodeRecords(partition.getIndex(), record, maxCount, columns, firstRow);
+            RecordCounts counts = consumeDecodedRecords(partition, record, columns, firstRow, count);
+            partition.addCounts(counts);
+            context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
+        }
+        consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : consumed;
+        boolean newEpoch = truncationGuard.admitFetch(start, consumed);
+        partition.finishFetch(start, maxFetchedTimeNanos, consumed);
+        sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
+        if (newEpoch) {
+            int epoch = fetched.lastLeaderEpoch();
+            var _ = sink.requireReadPositions()
+                    .thenRun(() -> truncationGuard.onEpochStored(partition.getIndex(), epoch));
+        }
+    }
+
+    /** Classifies {@code count} records from the cursor's current one on, and leaves the cursor at the last of them, or at the first that is undecided. */
+    private RecordCounts consumeDecodedRecords(
+            SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int count) {
+        Position restored = context.getCheckpoint().position();
+        PartitionWatermark watermark = partition.getWatermark();
+        int acceptedCount = 0;
+        int lateCount = 0;
+        int rejectedCount = 0;
+
+        int remainingCount = count;
+        int row = firstRow;
+        do {
+            RecordClassifier.Kind kind = watermark.applyRecord(
+                    classifier.classifyDecodedRecord(partition.getIndex(), record, columns, row), record, classifier);
+            int rowCount = classifier.getRowCount();
+            if (kind == RecordClassifier.Kind.ROW) {
+                long sequence = sequences.toSequence(partition.getIndex(), record.getOffset());
+                if (rowCount > 1) {
+                    acceptArrayRows(columns, row, sequence, record.getValueLength());
+                } else if (!restored.isAbove(classifier.getTimeNanos(), sequence)) {
+                    acceptRow(columns, row, classifier.getTimeNanos(), sequence, record.getValueLength());
+                }
+                acceptedCount++;
+            } else if (kind == RecordClassifier.Kind.LATE) {
+                sideOutputs.addLate(partition, record, classifier.getMinTimeNanos());
+                lateCount++;
+            } else if (kind == RecordClassifier.Kind.UNDECIDED) {
+                undecidedOffset = record.getOffset();
+                partition.awaitBound();
+                break;
+            } else if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
+                undecidedOffset = record.getOffset();
+                partition.awaitSchemas(classifier.collectUnknownSchemaIds(partition.getIndex(), record));
+                break;
+            } else if (kind != RecordClassifier.Kind.HEARTBEAT) {
+                sideOutputs.addRejected(partition, record, kind, classifier.getDetail());
+                partition.setLastRejection(classifier.getDetail());
+                rejectedCount++;
+            }
+            consumedBytes += record.getValueLength();
+            row += rowCount;
+        } while (--remainingCount > 0 && record.advance());
+        return new RecordCounts(acceptedCount, lateCount, rejectedCount);
+    }
+
+    private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
+        long[] times = columns[stream.table().timeColumnIndex()].getWords();
+        int rowCount = classifier.getRowCount();
+        for (int index = 0; index < rowCount; index++) {
+            long timeNanos = times[firstRow + index];
+            if (!context.getCheckpoint().position().isAbove(timeNanos, firstSequence + index)) {
+                acceptRow(columns, firstRow + index, timeNanos, firstSequence + index, recordBytes / rowCount);
+            }
+        }
+    }
+
+    private void acceptRow(Vector[] columns, int row, long timeNanos, long sequence, int rowBytes) {
+        if (sampler.countRow()) {
+            sampler.sampleRow(
+                    columns, row, Position.toSequence(sequences.getPartition(sequence), sequences.getOffset(sequence)));
+        }
+        buffer.acceptRow(row, timeNanos, sequence, rowBytes);
+        maxFetchedTimeNanos = Math.max(maxFetchedTimeNanos, timeNanos);
+    }
+}

@@ -1,0 +1,70 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.protocol.MissingData;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.ReadPosition;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Detects the truncation of source records that a failed task had read beyond its stored position, if output depends on
+ * them.
+ *
+ * <p>No step uses the records of a leader epoch until their reader has stored that epoch. So the records up to a
+ * partition's stored epoch have raised its watermark to every committed position. If a replay meets a later epoch at a
+ * lower watermark, some of them are gone.
+ */
+final class TruncationGuard {
+    private final String topic;
+    /** The furthest position that earlier generations committed beyond the checkpoint. */
+    private final Position committed;
+
+    private final Map<Integer, Integer> lastEpochsByPartition = new HashMap<>();
+    private final Map<Integer, Long> heldWatermarksByPartition = new HashMap<>();
+
+    TruncationGuard(String topic, Generation.Recovery recovery) {
+        this.topic = topic;
+        recovery.readPositions().forEach((partition, read) -> lastEpochsByPartition.put(partition, read.leaderEpoch()));
+        committed = recovery.outputs().positions().stream()
+                .filter(position -> position.isAbove(recovery.checkpoint().position()))
+                .reduce(Position.BEGINNING, Position::max);
+    }
+
+    /**
+     * Checks a fetch from {@code start}. Returns true if it has a new leader epoch, which the caller must store and then
+     * pass to {@link #onEpochStored}.
+     */
+    boolean admitFetch(SourcePoint start, FetchedRecords fetched) {
+        int partition = start.partition();
+        int lastEpoch = lastEpochsByPartition.getOrDefault(partition, ReadPosition.UNKNOWN_EPOCH);
+        if (fetched.nextOffset() <= start.offset() || fetched.lastLeaderEpoch() <= lastEpoch) {
+            return false;
+        }
+        if (lastEpoch != ReadPosition.UNKNOWN_EPOCH && committed.isAbove(Position.atTime(start.watermarkNanos()))) {
+            throw MissingData.createFailure(
+                    "source records",
+                    "%s was truncated at offset %d, and committed results depend on the removed records"
+                            .formatted(new LogPartition(topic, partition), start.offset()));
+        }
+        lastEpochsByPartition.put(partition, fetched.lastLeaderEpoch());
+        heldWatermarksByPartition.putIfAbsent(partition, start.watermarkNanos());
+        return true;
+    }
+
+    void onEpochStored(int partition, int leaderEpoch) {
+        if (Objects.equals(lastEpochsByPartition.get(partition), leaderEpoch)) {
+            heldWatermarksByPartition.remove(partition);
+        }
+    }
+
+    /** Returns how far steps may go in {@code partition}, whose records have reached {@code watermarkNanos}. */
+    long limitWatermark(int partition, long watermarkNanos) {
+        Long heldNanos = heldWatermarksByPartition.get(partition);
+        return heldNanos == null ? watermarkNanos : heldNanos;
+    }
+}

@@ -1,0 +1,156 @@
+package io.bullpen.dataflow.step;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Merge;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SavedState;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.checkpoint.CheckpointStore;
+import io.bullpen.dataflow.graph.OperatorGraph;
+import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.host.PlanCache;
+import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.environment.Futures;
+import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a task's graph, and replaces it after a plan change. The plan for an event time can change until a non-empty
+ * step from that time is announced, so the graph is built only then. Empty steps run on the previous graph.
+ */
+final class GraphSwitcher {
+    private final TaskContext context;
+    private final CheckpointStore store;
+    private final Runnable loadListener;
+
+    /** Each restores state files that have been read into the next graph. */
+    private final List<Consumer<TaskGraph>> pendingRestores = new ArrayList<>();
+
+    private @Nullable TaskGraph graph;
+    private Phase phase = Phase.OUTDATED;
+
+    private enum Phase {
+        CURRENT,
+        OUTDATED,
+        /** The state of merged dataflows and resumed queries is being read. */
+        LOADING,
+        LOADED
+    }
+
+    GraphSwitcher(TaskContext context, CheckpointStore store, Runnable loadListener) {
+        this.context = context;
+        this.store = store;
+        this.loadListener = loadListener;
+    }
+
+    void addState(List<StoredState> filesByTask) {
+        pendingRestores.add(next -> filesByTask.forEach(next::restoreState));
+    }
+
+    void markOutdated() {
+        phase = Phase.OUTDATED;
+    }
+
+    boolean isCurrent() {
+        return phase == Phase.CURRENT;
+    }
+
+    Optional<TaskGraph> findGraph() {
+        return Optional.ofNullable(graph);
+    }
+
+    /**
+     * Builds the graph for the step from {@code start}, or returns false and calls the listener when it can.
+     *
+     * @param replayPoints this task's share of the replay points at {@code start}
+     */
+    boolean trySwitchGraph(Catalog catalog, Position start, List<SourcePoint> replayPoints) {
+        if (phase == Phase.OUTDATED) {
+            loadState(catalog, start);
+        }
+        if (phase == Phase.LOADED) {
+            switchGraph(catalog, start, replayPoints);
+            phase = Phase.CURRENT;
+        }
+        return isCurrent();
+    }
+
+    private void loadState(Catalog catalog, Position start) {
+        List<CompletableFuture<Void>> reads = new ArrayList<>();
+        for (Merge merge : catalog.listMerges(context.id().dataflowId())) {
+            if (Position.atTime(merge.timeNanos()).equals(start)) {
+                reads.add(store.readOverlappingFiles(merge.sourceId(), Objects.requireNonNull(merge.checkpoint()))
+                        .thenAcceptAsync(this::addState, context.scope()));
+            }
+        }
+        for (QueryEntry entry : listQueriesWithState(catalog, start)) {
+            SavedState source = entry.transfer().source();
+            if (source != null && source.checkpoint().position().equals(start)) {
+                reads.add(store.readOverlappingFiles(source.queryId(), source.checkpoint())
+                        .thenAcceptAsync(files -> addQueryState(entry.query().id(), files), context.scope()));
+            }
+        }
+        phase = reads.isEmpty() ? Phase.LOADED : Phase.LOADING;
+        if (phase == Phase.LOADING) {
+            context.scope().whenDone(Futures.collectAll(reads), _ -> {
+                phase = Phase.LOADED;
+                loadListener.run();
+            });
+        }
+    }
+
+    private void addQueryState(int queryId, List<StoredState> filesByTask) {
+        pendingRestores.add(next -> filesByTask.forEach(files -> next.restoreQueryState(queryId, files)));
+    }
+
+    /**
+     * After a recovery or a merge at {@code start}, a query that is suspended there has its state only in the files that
+     * have been read. So it is saved from an intermediate graph, which runs no step.
+     */
+    private void switchGraph(Catalog catalog, Position start, List<SourcePoint> replayPoints) {
+        long timeNanos = start.timeNanos();
+        List<QueryEntry> entries = listQueriesWithState(catalog, start);
+        TaskGraph complete =
+                replaceGraph(catalog, entries.stream().map(QueryEntry::query).toList(), timeNanos);
+        pendingRestores.forEach(restore -> restore.accept(complete));
+        pendingRestores.clear();
+        List<Integer> suspendedIds = entries.stream()
+                .filter(entry -> entry.isSavedAt(timeNanos))
+                .map(entry -> entry.query().id())
+                .toList();
+        if (!suspendedIds.isEmpty()) {
+            suspendedIds.forEach(id -> store.addQueryState(id, complete.writeQueryState(id), replayPoints));
+            replaceGraph(catalog, catalog.listRunningQueries(context.id().dataflowId(), timeNanos), timeNanos);
+        }
+    }
+
+    private List<QueryEntry> listQueriesWithState(Catalog catalog, Position start) {
+        long timeNanos = start.timeNanos();
+        return catalog.listAssignedQueries(context.id().dataflowId(), timeNanos).stream()
+                .filter(entry -> entry.runsAt(timeNanos)
+                        || (entry.isSavedAt(timeNanos) && start.equals(Position.atTime(timeNanos))))
+                .toList();
+    }
+
+    private TaskGraph replaceGraph(Catalog catalog, List<StandingQuery> queries, long timeNanos) {
+        PlanCache cache = context.host().getPlanCache();
+        PhysicalPlan plan = cache.getPlan(catalog, context.dataflow(), queries, timeNanos);
+        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
+        graph = graph == null
+                ? OperatorGraph.create(
+                        plan, referenceRows, context.id().index(), context.getTaskCount(), context.pages())
+                : graph.switchPlan(plan, referenceRows);
+        return graph;
+    }
+}

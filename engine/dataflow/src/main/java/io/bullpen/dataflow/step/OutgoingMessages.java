@@ -1,0 +1,85 @@
+package io.bullpen.dataflow.step;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.protocol.ShuffleMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a task still has to send of one stage's output. The first round has the rows for the next stage. */
+final class OutgoingMessages {
+    private final int sender;
+    private final long maxRoundBytes;
+
+    /** Is low enough that a task to which all others send receives a few steps' worth in a round. */
+    private final long maxMessageBytes;
+
+    private final Map<Integer, Deque<PagedChunk>> chunksByWriter = new HashMap<>();
+    private List<ByteSlice> messages;
+    private long byteCount;
+
+    OutgoingMessages(int sender, List<ByteSlice> messages, long maxStepBytes) {
+        this.sender = sender;
+        this.messages = messages;
+        maxRoundBytes = 2 * maxStepBytes;
+        maxMessageBytes = (long) Math.ceil(maxStepBytes / Math.sqrt(messages.size()));
+        messages.forEach(message -> byteCount += message.length());
+    }
+
+    void addChunk(int writer, PagedChunk chunk) {
+        chunksByWriter.computeIfAbsent(writer, _ -> new ArrayDeque<>()).addLast(chunk);
+        byteCount += chunk.records().getLength();
+    }
+
+    /** Returns the bytes of all rounds. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    boolean hasChunks() {
+        return !chunksByWriter.isEmpty();
+    }
+
+    /** Returns one shuffle message for each task that receives something in the next round. */
+    List<ShuffleMessage> takeRound() {
+        List<ShuffleMessage> shuffleMessages = new ArrayList<>();
+        long freeBytes = maxRoundBytes;
+        for (int offset = 0; offset < messages.size(); offset++) {
+            // Each sender begins with another receiver, so that their rounds do not all fill the same one.
+            int receiver = (sender + offset) % messages.size();
+            List<TaskGraph.OutputChunk> chunks =
+                    takeChunks(receiver, receiver == sender ? freeBytes : Math.min(freeBytes, maxMessageBytes));
+            if (messages.get(receiver).length() > 0 || !chunks.isEmpty()) {
+                shuffleMessages.add(new ShuffleMessage(sender, receiver, messages.get(receiver), chunks));
+            }
+            for (TaskGraph.OutputChunk chunk : chunks) {
+                freeBytes -= chunk.records().length();
+            }
+        }
+        messages = Collections.nCopies(messages.size(), ByteSlice.EMPTY);
+        return shuffleMessages;
+    }
+
+    /** Takes chunks until they reach {@code maxBytes}. */
+    private List<TaskGraph.OutputChunk> takeChunks(int writer, long maxBytes) {
+        Deque<PagedChunk> queue = chunksByWriter.get(writer);
+        if (queue == null) {
+            return List.of();
+        }
+        List<TaskGraph.OutputChunk> chunks = new ArrayList<>();
+        for (long takenBytes = 0; takenBytes < maxBytes && !queue.isEmpty(); ) {
+            chunks.add(queue.removeFirst().takeChunk());
+            takenBytes += chunks.getLast().records().length();
+        }
+        if (queue.isEmpty()) {
+            chunksByWriter.remove(writer);
+        }
+        return chunks;
+    }
+}

@@ -1,0 +1,65 @@
+package io.bullpen.dataflow.step;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Addresses the output of a stage, and drops the encoded rows that an earlier generation committed. */
+final class OutputRouter {
+    private final int taskIndex;
+    private final Generation generation;
+    private final long maxStepBytes;
+    private final OutputPositions committed;
+
+    /** The writer of each output, from the error output on. Deriving one walks the query's plan. */
+    private final Map<Integer, int[]> writersByQuery = new HashMap<>();
+
+    OutputRouter(int taskIndex, Generation generation, long maxStepBytes) {
+        this.taskIndex = taskIndex;
+        this.generation = generation;
+        this.maxStepBytes = maxStepBytes;
+        committed = generation.recovery().outputs();
+    }
+
+    /** Returns what this task has to send of {@code output}, of the step up to {@code end}. */
+    OutgoingMessages routeOutput(TaskGraph.StageOutput output, Position end, Catalog catalog) {
+        if (writersByQuery.size() > catalog.queries().size()) {
+            writersByQuery.keySet().retainAll(catalog.queries().keySet());
+        }
+        var outgoing = new OutgoingMessages(taskIndex, output.messages(), maxStepBytes);
+        for (PagedChunk chunk : output.chunks()) {
+            QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
+            Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
+            // No step spans a committed position or an output start, so a step is written whole or not at all.
+            if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))
+                    && end.isAbove(Position.atTime(entry.outputStartNanos()))
+                    && (failure.isEmpty() || !failure.get().coversStep(chunk.queryId(), chunk.output(), end))) {
+                int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
+                outgoing.addChunk(writer, chunk);
+            } else {
+                chunk.records().release();
+            }
+        }
+        return outgoing;
+    }
+
+    private int[] getWriters(StandingQuery query) {
+        return writersByQuery.computeIfAbsent(
+                query.id(),
+                _ -> IntStream.range(StandingQuery.ERROR_OUTPUT, query.partitionCount())
+                        .map(output ->
+                                query.getWriterTask(output, generation.tasks().size()))
+                        .toArray());
+    }
+}

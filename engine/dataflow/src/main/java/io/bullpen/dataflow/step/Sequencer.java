@@ -1,0 +1,242 @@
+package io.bullpen.dataflow.step;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.checkpoint.CheckpointSchedule;
+import io.bullpen.dataflow.checkpoint.CheckpointTimer;
+import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.dataflow.sink.CommitSchedule;
+import io.bullpen.environment.Scope;
+import io.bullpen.plan.logical.TimeRequirements;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides event order into steps for all tasks of a generation. A step ends no later than every reader's limit, the
+ * next recorded cut, and the next position that an earlier generation committed.
+ */
+public final class Sequencer {
+    /** The steps that may be in progress at once. More of them hide stragglers, and cost memory. */
+    private static final int STEP_CREDITS = 3;
+
+    /** A stage cannot be preempted, so a catch-up dataflow takes shorter steps than the primary that it delays. */
+    private static final int CATCH_UP_BUDGET_DIVISOR = 4;
+
+    private final Scope scope;
+    private final DataflowEntry dataflow;
+    private final TaskSettings settings;
+    private final Consumer<TaskMessage.StepStart> announcer;
+    private final int intervalMillis;
+    private final CheckpointTimer checkpoints;
+
+    private final NavigableSet<Position> committedPositions = new TreeSet<>();
+    private final RowBudget rowBudget;
+    private final SpanBudget spanBudget;
+    private NavigableSet<Long> cutTimes = new TreeSet<>();
+    private boolean requiresWholeTimestamps;
+    private CheckpointSchedule checkpointSchedule = new CheckpointSchedule(List.of());
+    private Catalog catalog = Catalog.EMPTY;
+
+    /** The position of a pending merge, which no step passes. */
+    private Position stop = Position.atTime(Long.MAX_VALUE);
+
+    /** True if the plan at {@code lastEnd} has changed since the step that ended there was announced. */
+    private boolean planOutdated;
+
+    private Set<Long> suspensionTimes = Set.of();
+
+    /** True while the tasks hold the state of a suspended query, which the next checkpoint stores. */
+    private boolean holdsSuspendedState;
+
+    private boolean checkpointRequested;
+    private long heldVersion = -1;
+    private long lastStep;
+    private Position lastEnd;
+    private long nextStepMillis;
+    private TaskMessage.@Nullable Progress progress;
+
+    /** Identifies a plan and the versions of the reference tables that it joins. */
+    private record PlanVersion(List<Integer> queryIds, PlanChoices choices, long referenceChangeCount) {}
+
+    /**
+     * Continues from the recovery of the active generation of {@code dataflow}.
+     *
+     * @param intervalMillis the least time between steps without a backlog
+     */
+    public Sequencer(
+            Scope scope,
+            DataflowEntry dataflow,
+            TaskSettings settings,
+            int intervalMillis,
+            CheckpointTimer checkpoints,
+            Consumer<TaskMessage.StepStart> announcer) {
+        this.scope = scope;
+        this.dataflow = dataflow;
+        this.settings = settings;
+        this.announcer = announcer;
+        this.checkpoints = checkpoints;
+        this.intervalMillis = intervalMillis;
+        rowBudget = new RowBudget(settings);
+        spanBudget = new SpanBudget(settings.maxStepBytes());
+        Generation.Recovery recovery =
+                Objects.requireNonNull(dataflow.generation()).recovery();
+        lastEnd = recovery.checkpoint().position();
+        nextStepMillis = scope.getElapsedMillis();
+        committedPositions.addAll(recovery.outputs().positions());
+    }
+
+    public void start() {
+
+        // A checkpoint can become due while no task has anything to report.
+        scope.schedulePeriodically(intervalMillis, this::tryStartStep);
+    }
+
+    public void onCatalog(Catalog newCatalog) {
+        planOutdated |= lastStep > 0 && !computePlanVersion(newCatalog).equals(computePlanVersion(catalog));
+        catalog = newCatalog;
+        stop = Position.atTime(catalog.findStopNanos(dataflow.id()));
+        catalog.listQueries(dataflow.id())
+                .forEach(entry -> catalog.findFailure(entry.topic())
+                        .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries())));
+        cutTimes = catalog.listCutTimes(dataflow.id());
+        suspensionTimes = catalog.listQueries(dataflow.id()).stream()
+                .filter(entry -> entry.transfer().savedAtEnd())
+                .map(QueryEntry::endNanos)
+                .collect(Collectors.toSet());
+        TimeRequirements requirements = TimeRequirements.combine(catalog.listQueries(dataflow.id()).stream()
+                .map(entry -> entry.query().plan().getTimeRequirements())
+                .toList());
+        checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
+        spanBudget.setEnabled(requirements.hasOverlappingWindows());
+        requiresWholeTimestamps = requirements.requiresWholeTimestamps();
+        tryStartStep();
+    }
+
+    /** Takes the combined progress of all tasks. */
+    public void onProgress(TaskMessage.Progress combined) {
+        progress = combined;
+        rowBudget.observeStep(combined.creditedStep(), combined.stepBytes());
+        spanBudget.observeStep(combined.creditedStep(), combined.stepBytes());
+        tryStartStep();
+    }
+
+    /** Starts no step until the catalog is newer than {@code version}, and returns the earliest time for a cut. */
+    public long holdSteps(long version) {
+        heldVersion = Math.max(heldVersion, version);
+        return lastStep == 0 ? Long.MIN_VALUE : lastEnd.roundUpToTime();
+    }
+
+    public void requestCheckpoint() {
+        checkpointRequested = true;
+    }
+
+    private PlanVersion computePlanVersion(Catalog source) {
+        List<StandingQuery> queries = source.listRunningQueries(dataflow.id(), lastEnd.timeNanos());
+        return new PlanVersion(
+                queries.stream().map(StandingQuery::id).toList(),
+                source.getPlan(dataflow.id()).getChoices(lastEnd.timeNanos()),
+                source.listJoinedTables(queries).stream()
+                        .flatMap(table -> table.changes().stream())
+                        .filter(change -> change.timeNanos() <= lastEnd.timeNanos())
+                        .count());
+    }
+
+    private void tryStartStep() {
+        if (catalog.version() <= heldVersion
+                || progress == null
+                || progress.announcedStep() < lastStep
+                || progress.creditedStep() + STEP_CREDITS <= lastStep) {
+            return;
+        }
+        Position limit = progress.limit();
+        boolean backlogged = progress.backlogged();
+        if (planOutdated || !Position.min(limit, stop).isAbove(lastEnd)) {
+            if (planOutdated || isCheckpointDue(lastEnd)) {
+                startStep(lastEnd, false);
+            }
+            return;
+        }
+        Position boundary = findNextBoundary(progress.firstRowNanos());
+        if (limit.isAbove(boundary)) {
+            startStep(boundary, false);
+        } else if (backlogged
+                || CommitSchedule.passesWholeSecond(lastEnd, limit)
+                || scope.getElapsedMillis() >= nextStepMillis) {
+            // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
+            startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
+        }
+    }
+
+    private Position findNextBoundary(long firstRowNanos) {
+        Position cut =
+                Position.atTime(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE));
+        // A merge is a cut of the primary alone. If its source passed it, both would commit the rows above it.
+        Position boundary = Position.min(Position.min(cut, stop), spanBudget.findLatestEnd(lastEnd, firstRowNanos));
+        return Position.min(boundary, Objects.requireNonNullElse(committedPositions.higher(lastEnd), boundary));
+    }
+
+    /** Ends a step inside a timestamp only if that timestamp alone exceeds the row budget. */
+    private Position alignToTimestamp(Position limit) {
+        Position timestampStart = Position.atTime(limit.timeNanos());
+        if (timestampStart.isAbove(lastEnd)) {
+            return timestampStart;
+        }
+        return requiresWholeTimestamps ? Position.atTime(limit.timeNanos() + 1) : limit;
+    }
+
+    /** A pending merge and a suspension need a checkpoint at once. */
+    private boolean isCheckpointDue(Position end) {
+        if (holdsSuspendedState || (end.equals(stop) && !dataflow.primary())) {
+            return checkpoints.isDue(end, 0);
+        }
+        return checkpoints.isDue(
+                end, checkpointSchedule.adjustInterval(getCheckpointIntervalMillis(end), lastEnd, end));
+    }
+
+    /** A cut since the last checkpoint limits the interval, because statements wait for dropped queries to be removed. */
+    private long getCheckpointIntervalMillis(Position end) {
+        long defaultMillis = settings.checkpointIntervalMillis();
+        Long optionNanos = catalog.getStream(dataflow.table()).timing().checkpointIntervalNanos();
+        long intervalMillis = optionNanos == null ? defaultMillis : TimeUnit.NANOSECONDS.toMillis(optionNanos);
+        Long lastCutNanos = cutTimes.floor(end.timeNanos());
+        boolean passedCut =
+                lastCutNanos != null && lastCutNanos > checkpoints.getPosition().timeNanos();
+        return passedCut || checkpointRequested ? Math.min(intervalMillis, defaultMillis) : intervalMillis;
+    }
+
+    private void startStep(Position end, boolean full) {
+        boolean planChange =
+                planOutdated || (end.timeNanos() > lastEnd.timeNanos() && cutTimes.contains(end.timeNanos()));
+        planOutdated = false;
+        holdsSuspendedState |= end.isAbove(lastEnd) && suspensionTimes.contains(lastEnd.timeNanos());
+        boolean checkpoint = isCheckpointDue(end);
+        if (checkpoint) {
+            checkpoints.openCheckpoint(end);
+            holdsSuspendedState = false;
+            checkpointRequested = false;
+        }
+        lastStep++;
+        spanBudget.startStep(
+                lastStep, lastEnd, end, Objects.requireNonNull(progress).firstRowNanos());
+        lastEnd = end;
+        int nextRowBudget =
+                Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
+        announcer.accept(new TaskMessage.StepStart(
+                lastStep, end, catalog.version(), checkpoint, planChange, full, nextRowBudget));
+        nextStepMillis = scope.getElapsedMillis() + intervalMillis;
+        scope.schedule(intervalMillis, this::tryStartStep);
+    }
+}

@@ -1,0 +1,256 @@
+package io.bullpen.dataflow.step;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.checkpoint.CheckpointStore;
+import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.protocol.CheckpointPart;
+import io.bullpen.dataflow.protocol.ShuffleMessage;
+import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.dataflow.source.SourceReader;
+import io.bullpen.environment.Scope;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the stages of announced steps as their inputs arrive, oldest step first, and hands finished steps to the sink.
+ * It runs one stage per scheduler action, so that messages are handled in between.
+ */
+public final class StepRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
+    private final TaskContext context;
+    private final SourceReader reader;
+    private final TransactionalSink sink;
+    private final CheckpointStore store;
+    private final Runnable progressListener;
+    private final OutputRouter outputRouter;
+    private final GraphSwitcher graphs;
+    private final Shuffle shuffle;
+    private final SequencedMap<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
+    private Catalog catalog;
+
+    private Position announcedEnd;
+
+    /** This task's share of the replay points after {@code finishedStep}. */
+    private List<SourcePoint> finishedReplayPoints;
+
+    private long finishedStep;
+    private long finishedStepBytes;
+    private boolean runScheduled;
+
+    public StepRunner(
+            TaskContext context,
+            Catalog catalog,
+            SourceReader reader,
+            TransactionalSink sink,
+            CheckpointStore store,
+            Runnable progressListener) {
+        this.context = context;
+        this.catalog = catalog;
+        this.reader = reader;
+        this.sink = sink;
+        this.store = store;
+        this.progressListener = progressListener;
+        outputRouter = new OutputRouter(
+                context.id().index(),
+                context.generation(),
+                context.getSettings().maxStepBytes());
+        graphs = new GraphSwitcher(context, store, this::scheduleRun);
+
+        announcedEnd = context.getCheckpoint().position();
+        finishedReplayPoints =
+                context.links().isSequencerTask() ? context.getCheckpoint().replayPoints() : List.of();
+        shuffle = new Shuffle(context.links(), this::onStageInput);
+    }
+
+    public void restoreState(List<StoredState> filesByTask) {
+        graphs.addState(filesByTask);
+    }
+
+    public void onCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        scheduleRun();
+    }
+
+    public void onStepStart(TaskMessage.StepStart start) {
+        pendingSteps.put(start.step(), new PendingStep(start, announcedEnd));
+        announcedEnd = start.end();
+        context.metrics().merge(TaskMetric.MAX_PENDING_STEPS, (long) pendingSteps.size(), Math::max);
+        scheduleRun();
+    }
+
+    public void onBundle(TaskMessage.Bundle bundle) {
+        shuffle.onBundle(bundle);
+    }
+
+    public long getFinishedStep() {
+        return finishedStep;
+    }
+
+    public long getFinishedStepBytes() {
+        return finishedStepBytes;
+    }
+
+    public Map<String, OperatorProfile> profileQuery(int queryId) {
+        return graphs.findGraph().map(graph -> graph.profileQuery(queryId)).orElse(Map.of());
+    }
+
+    public void measureState(StateMonitor monitor) {
+        graphs.findGraph().ifPresent(graph -> monitor.measureIfDue(graph, catalog));
+    }
+
+    /** The input includes this task's own part, so its step is pending, and has just run the preceding stage. */
+    private void onStageInput(TaskMessage.Bundle input) {
+        PendingStep step = Objects.requireNonNull(pendingSteps.get(input.step()));
+        step.addRound(input, context.getTaskCount(), context.pages());
+        if (input.continued()) {
+            context.scope().execute(() -> sendRound(step, input.stage(), input.round() + 1));
+        } else {
+            scheduleRun();
+        }
+    }
+
+    private void sendRound(PendingStep step, int stage, int round) {
+        OutgoingMessages outgoing = step.getOutgoing();
+        List<ShuffleMessage> shuffleMessages = outgoing.takeRound();
+        shuffle.sendMessages(step.getAnnouncement().step(), stage, round, shuffleMessages, outgoing.hasChunks());
+    }
+
+    private void scheduleRun() {
+        if (runScheduled) {
+            return;
+        }
+        runScheduled = true;
+        context.scope().execute(() -> {
+            runScheduled = false;
+            long startMillis = context.scope().getElapsedMillis();
+            if (tryRunStage()) {
+                context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
+                scheduleRun();
+            }
+        });
+    }
+
+    private boolean tryRunStage() {
+        int predecessorStage = Integer.MAX_VALUE;
+        for (PendingStep step : pendingSteps.values()) {
+            if (step.getAnnouncement().catalogVersion() > catalog.version() || !tryPrepareGraph(step)) {
+                return false;
+            }
+            int stage = step.getNextStage();
+            if (stage < predecessorStage && step.hasAllInputs()) {
+                long startMillis = context.scope().getEpochMillis();
+                if (stage < getGraph().getStageCount()) {
+                    runStage(step);
+                } else {
+                    finishStep(step);
+                }
+                logStage(step, stage, startMillis);
+                return true;
+            }
+            if (step.getAnnouncement().planChange()) {
+                return false;
+            }
+            predecessorStage = stage;
+        }
+        return false;
+    }
+
+    private void logStage(PendingStep step, int stage, long startMillis) {
+        LOGGER.debug(
+                "task={} step={} step_end={} checkpoint={} stage={} start={} end={}",
+                context.id().index(),
+                step.getAnnouncement().step(),
+                TimeUnit.NANOSECONDS.toMillis(step.getInterval().end().timeNanos()),
+                step.getAnnouncement().checkpoint(),
+                stage,
+                startMillis,
+                context.scope().getEpochMillis());
+    }
+
+    private boolean tryPrepareGraph(PendingStep step) {
+        Position start = step.getInterval().start();
+        if (graphs.isCurrent() || start.equals(step.getInterval().end())) {
+            return true;
+        }
+        return step.getAnnouncement().step() == finishedStep + 1
+                && graphs.trySwitchGraph(catalog, start, finishedReplayPoints);
+    }
+
+    private void runStage(PendingStep step) {
+        TaskGraph currentGraph = getGraph();
+        int stage = step.getNextStage();
+        TaskGraph.StageOutput output;
+        if (stage == 0) {
+            output = currentGraph.runSourceStage(
+                    step.getInterval(), reader.getBuffer().releaseRows(step.getInterval()));
+            step.setReplayPoints(reader.advanceReplayPoints(step.getInterval().end()));
+        } else {
+            output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());
+        }
+        context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
+        step.finishStage(outputRouter.routeOutput(output, step.getInterval().end(), catalog), output.loadedBytes());
+        sendRound(step, stage, 0);
+        if (step.getAnnouncement().checkpoint()) {
+            step.addState(writeState(stage));
+        }
+    }
+
+    private PageList writeState(int stage) {
+        long startMillis = context.scope().getElapsedMillis();
+        PageList state = getGraph().writeState(stage, context.getSettings().chainLength());
+        context.metrics()
+                .merge(TaskMetric.MAX_SNAPSHOT_MILLIS, context.scope().getElapsedMillis() - startMillis, Math::max);
+        return state;
+    }
+
+    private void finishStep(PendingStep step) {
+        finishedStep = step.getAnnouncement().step();
+        finishedStepBytes = step.getByteCount();
+        finishedReplayPoints = step.getReplayPoints();
+        pendingSteps.remove(finishedStep);
+        context.addToMetric(TaskMetric.STEPS, 1);
+        CompletableFuture<Void> outputCommitted =
+                sink.addStep(step.getInterval().end(), step.listChunks());
+        if (step.getAnnouncement().checkpoint()) {
+            var _ = sink.requireReadPositions();
+            reportCheckpoint(step, outputCommitted);
+        }
+        if (step.getAnnouncement().isUrgent()) {
+            sink.expediteCommit();
+        }
+        sink.flush();
+        if (step.getAnnouncement().planChange()) {
+            graphs.markOutdated();
+        }
+        progressListener.run();
+    }
+
+    private void reportCheckpoint(PendingStep step, CompletableFuture<Void> outputCommitted) {
+        int collector = context.links().getGrid().getRowStart(context.id().index());
+        List<SourcePoint> replayPoints = step.getReplayPoints();
+        Scope scope = context.scope();
+        scope.whenDone(
+                store.writeFile(finishedStep, step.getState()),
+                files -> context.links().sendMessage(collector, CheckpointPart.ofTask(replayPoints, files)));
+        scope.whenDone(outputCommitted, _ -> context.links().sendMessage(collector, new TaskMessage.OutputCommitted()));
+    }
+
+    private TaskGraph getGraph() {
+        return graphs.findGraph().orElseThrow();
+    }
+}

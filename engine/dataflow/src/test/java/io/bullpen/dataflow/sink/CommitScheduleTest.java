@@ -1,0 +1,29 @@
+package io.bullpen.dataflow.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CommitScheduleTest {
+    private final CommitSchedule schedule = new CommitSchedule(1000, 100);
+
+    @Test
+    void shortensTheIntervalByTheDurationOfSlowCommits() {
+        long idleIntervalMillis = schedule.getIntervalMillis();
+        schedule.recordCommit(0, 150);
+
+        assertThat(schedule.getIntervalMillis()).isEqualTo(idleIntervalMillis - 150);
+    }
+
+    @Test
+    void keepsAnIntervalDuringAnOutageAndForgetsTheOutage() {
+        long idleIntervalMillis = schedule.getIntervalMillis();
+        schedule.recordCommit(0, 60_000);
+        assertThat(schedule.getIntervalMillis()).isEqualTo(200);
+
+        for (int commit = 0; commit < 40; commit++) {
+            schedule.recordCommit(60_000 + 500 * commit, 10);
+        }
+        assertThat(schedule.getIntervalMillis()).isEqualTo(idleIntervalMillis - 10);
+    }
+}

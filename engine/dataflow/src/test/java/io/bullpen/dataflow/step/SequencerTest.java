@@ -1,0 +1,205 @@
+package io.bullpen.dataflow.step;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Merge;
+import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.RowCounts;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.checkpoint.CheckpointTimer;
+import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Event times are small numbers of nanoseconds, so no step passes a whole second unless a test says so. */
+class SequencerTest {
+    private static final int INTERVAL_MILLIS = 100;
+    private static final int DATAFLOW_ID = 1;
+    private static final StreamTable TABLE = (StreamTable) ((Statement.CreateTable)
+                    StatementParser.parseStatement(
+                            SqlText.of(
+                                    "CREATE TABLE t (ts TIMESTAMP(9), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND) WITH ('topic' = 't', 'format' = 'json')")))
+            .table();
+
+    private final Simulator simulator = new Simulator(1);
+    private final Scope scope = new SimulatedProcess(simulator).createScope();
+    private final CheckpointTimer checkpoints = new CheckpointTimer(scope, Position.atTime(0));
+    private final List<TaskMessage.StepStart> steps = new ArrayList<>();
+    private Catalog catalog = Catalog.EMPTY;
+    private Sequencer sequencer;
+
+    @Test
+    void waitsForTheIntervalUnlessRowsAreBackloggedOrASecondEnds() {
+        startSequencer();
+        reportLimit(10);
+        reportLimit(20);
+        assertStepEnds(10);
+
+        simulator.runFor(INTERVAL_MILLIS);
+        assertStepEnds(10, 20);
+
+        reportBacklog(Position.atTime(30));
+        reportLimit(1_000_000_000);
+        assertStepEnds(10, 20, 30, 1_000_000_000);
+    }
+
+    @Test
+    void ignoresALimitThatPrecedesTheLastAnnouncement() {
+        startSequencer();
+        reportLimit(10);
+        sequencer.onProgress(new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE));
+        simulator.runFor(1000);
+
+        assertStepEnds(10);
+    }
+
+    @Test
+    void startsAtMostThreeStepsBeyondTheCreditedOne() {
+        startSequencer();
+        for (int limit = 1; limit <= 5; limit++) {
+            sequencer.onProgress(
+                    new TaskMessage.Progress(steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE));
+        }
+        assertStepEnds(1, 2, 3);
+
+        sequencer.onProgress(new TaskMessage.Progress(3, Position.atTime(6), true, 1, 0, Long.MAX_VALUE));
+        assertStepEnds(1, 2, 3, 6);
+    }
+
+    @Test
+    void endsAStepAtEachCommittedPositionAndEachCut() {
+        startSequencer(Position.atTime(10), Position.atTime(30));
+        recordChanges(addPlanVersion(20));
+        IntStream.range(0, 4).forEach(_ -> reportBacklog(Position.atTime(40)));
+
+        assertStepEnds(10, 20, 30, 40);
+        assertThat(steps).extracting(TaskMessage.StepStart::planChange).containsExactly(false, true, false, false);
+    }
+
+    @Test
+    void dividesATimestampOnlyIfItAloneExceedsTheRowBudget() {
+        startSequencer();
+        Position insideTimestamp = new Position(10, 7);
+        reportBacklog(insideTimestamp);
+        reportBacklog(insideTimestamp);
+
+        assertThat(steps).extracting(TaskMessage.StepStart::end).containsExactly(Position.atTime(10), insideTimestamp);
+        assertThat(sequencer.holdSteps(catalog.version())).isEqualTo(11);
+    }
+
+    @Test
+    void holdsStepsUntilTheNextCatalogVersion() {
+        startSequencer();
+        reportLimit(10);
+        assertThat(sequencer.holdSteps(catalog.version())).isEqualTo(10);
+        reportBacklog(Position.atTime(20));
+        simulator.runFor(1000);
+        assertStepEnds(10);
+
+        recordChanges();
+        assertStepEnds(10, 20);
+        assertThat(steps.getLast().catalogVersion()).isEqualTo(catalog.version());
+    }
+
+    @Test
+    void announcesAnEmptyStepForAChangeAtTheEndOfTheLastOne() {
+        startSequencer();
+        reportLimit(10);
+        recordChanges(addPlanVersion(sequencer.holdSteps(catalog.version())));
+        reportBacklog(Position.atTime(20));
+
+        assertStepEnds(10, 10);
+        assertThat(steps.getLast().planChange()).isTrue();
+    }
+
+    @Test
+    void stopsAtAPendingMerge() {
+        startSequencer();
+        recordChanges(new DataflowChange.AddMerge(new Merge(9, 10, null)).forDataflow(DATAFLOW_ID));
+        reportBacklog(Position.atTime(20));
+        reportBacklog(Position.atTime(20));
+        assertStepEnds(10);
+
+        recordChanges(new DataflowChange.RemoveMerge(9).forDataflow(DATAFLOW_ID));
+        assertStepEnds(10, 20);
+    }
+
+    @Test
+    void checkpointsAQuietFeedOnceAndOpensOneCheckpointAtATime() {
+        startSequencer();
+        for (int limit : List.of(10, 10, 20, 20)) {
+            reportLimit(limit);
+            simulator.runFor(10_000);
+        }
+        checkpoints.completeCheckpoint();
+        simulator.runFor(10_000);
+        checkpoints.completeCheckpoint();
+        reportLimit(20);
+        simulator.runFor(10_000);
+
+        assertStepEnds(10, 10, 20, 20);
+        assertThat(steps).extracting(TaskMessage.StepStart::checkpoint).containsExactly(false, true, false, true);
+    }
+
+    private void startSequencer(Position... committedPositions) {
+        DataflowEntry created =
+                new DataflowEntry(DATAFLOW_ID, "t", 0, List.of(), Map.of(), true, List.of(), null, null);
+        var recovery = new Generation.Recovery(
+                1,
+                created.proposeGeneration().recovery().checkpoint(),
+                new OutputPositions(List.of(committedPositions), Map.of()),
+                Map.of(),
+                Map.of(),
+                RowCounts.ZERO);
+        DataflowEntry dataflow = created.withGeneration(new Generation(1, true, List.of(), recovery));
+        TaskSettings settings = TaskSettings.forHeap(1 << 28, Path.of("unused"));
+        sequencer = new Sequencer(scope, dataflow, settings, INTERVAL_MILLIS, checkpoints, steps::add);
+        sequencer.start();
+        recordChanges(new StreamEntry(TABLE, "id", 1, List.of(), Map.of()), dataflow);
+    }
+
+    private CatalogChange addPlanVersion(long cutNanos) {
+        return catalog.getPlan(DATAFLOW_ID)
+                .withVersion(cutNanos, PlanChoices.NONE.withStrategies(new TreeMap<>(Map.of(5, Strategy.KEY))), 0);
+    }
+
+    private void recordChanges(CatalogChange... changes) {
+        catalog = catalog.apply(List.of(changes));
+        sequencer.onCatalog(catalog);
+    }
+
+    private void reportLimit(long watermarkNanos) {
+        sequencer.onProgress(new TaskMessage.Progress(
+                steps.size(), Position.atTime(watermarkNanos), false, steps.size(), 0, Long.MAX_VALUE));
+    }
+
+    private void reportBacklog(Position limit) {
+        sequencer.onProgress(new TaskMessage.Progress(steps.size(), limit, true, steps.size(), 0, Long.MAX_VALUE));
+    }
+
+    private void assertStepEnds(long... expectedNanos) {
+        assertThat(steps.stream().mapToLong(step -> step.end().timeNanos()).toArray())
+                .containsExactly(expectedNanos);
+    }
+}

@@ -1,0 +1,115 @@
+package io.bullpen.cluster.adaptation;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.PlanEntry;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.planner.KeySplitChooser;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records a new plan version for a dataflow when its recent frequent keys call for other key splits. */
+public final class PlanAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
+    private static final int POLL_MILLIS = 250;
+
+    private final ClusterControl control;
+    private final SampleCollector samples;
+    private final LatencyMonitor latency;
+    private final Scope term;
+    private final PlanCostCache costCache;
+
+    public PlanAdapter(
+            ClusterControl control,
+            SampleCollector samples,
+            LatencyMonitor latency,
+            Scope term,
+            Executor planningThread) {
+        this.control = control;
+        this.samples = samples;
+        this.latency = latency;
+        this.term = term;
+        costCache = new PlanCostCache(control, term, planningThread);
+    }
+
+    public void start() {
+        term.repeatWithDelay(POLL_MILLIS, this::adaptNextDataflow);
+    }
+
+    private CompletableFuture<?> adaptNextDataflow() {
+        Catalog catalog = control.getCatalog();
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            List<KeySplit> current =
+                    catalog.getPlan(dataflow.id()).getLatest().choices().keySplits();
+            List<KeySplit> chosen = chooseSplits(catalog, dataflow, current);
+            // A dataflow that misses the latency target, or approaches it for the first time, may need the split
+            // urgently.
+            if (!chosen.equals(current) && !latency.getEstimate(dataflow).isRecovering()) {
+                return recordSplits(dataflow.id(), chosen).exceptionally(failure -> {
+                    LOGGER.warn("Dataflow {} keeps its plan version: {}", dataflow.id(), failure.toString());
+                    return catalog;
+                });
+            }
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private List<KeySplit> chooseSplits(Catalog catalog, DataflowEntry dataflow, List<KeySplit> current) {
+        Generation generation = dataflow.generation();
+        if (generation == null || !control.getStatus().isRunning(dataflow)) {
+            return current;
+        }
+        int taskCount = generation.tasks().size();
+        StreamEntry stream = catalog.getStream(dataflow.table());
+        return samples.findRecentRows(dataflow.id(), stream.table())
+                .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, taskCount))
+                .flatMap(rows -> costCache
+                        .findCosts(catalog, dataflow)
+                        .map(costs -> KeySplitChooser.chooseSplits(
+                                costs,
+                                rows,
+                                taskCount,
+                                partition -> stream.getReaderTask(partition, taskCount),
+                                current)))
+                .orElse(current);
+    }
+
+    private CompletableFuture<Catalog> recordSplits(int dataflowId, List<KeySplit> splits) {
+        return recordVersion(control, dataflowId, choices -> choices.withKeySplits(splits));
+    }
+
+    /** Records a plan version with the choices that {@code change} derives from the latest ones, at the next cut. */
+    public static CompletableFuture<Catalog> recordVersion(
+            ClusterControl control, int dataflowId, UnaryOperator<PlanChoices> change) {
+        ClusterControl.Update update = (catalog, cutNanos) -> {
+            DataflowEntry dataflow = catalog.dataflows().get(dataflowId);
+            if (dataflow == null) {
+                return CompletableFuture.completedFuture(List.of());
+            }
+            PlanEntry plan = catalog.getPlan(dataflowId);
+            PlanChoices choices = change.apply(plan.getLatest().choices());
+            PlanEntry next = plan.withVersion(
+                    cutNanos,
+                    choices,
+                    control.getStatus().findCheckpoint(dataflow).timeNanos());
+            LOGGER.info(
+                    "Plan version {} of dataflow {} splits {} keys",
+                    next.getLatest().number(),
+                    dataflowId,
+                    choices.keySplits().stream()
+                            .mapToInt(split -> split.keys().size())
+                            .sum());
+            return CompletableFuture.completedFuture(List.of(next));
+        };
+        return control.updateCatalog(new ClusterControl.Hold.Steps(dataflow -> dataflow.id() == dataflowId), update);
+    }
+}

@@ -1,0 +1,95 @@
+package io.bullpen.cluster.adaptation;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.PlanCosts;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.cost.StreamStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the {@link PlanCosts} of each dataflow for the coordinator's thread, and computes them on the planning thread. */
+final class PlanCostCache {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PlanCostCache.class);
+    /** Limits the planning time while queries are created one after another. */
+    private static final int MIN_AGE_MILLIS = 2000;
+
+    private static final int MAX_AGE_WITHOUT_SAMPLE_MILLIS = 10_000;
+    private static final int MAX_AGE_MILLIS = 60_000;
+
+    private final ClusterControl control;
+    private final Scope term;
+    private final Executor planningThread;
+    private final Map<Integer, Entry> entriesByDataflow = new HashMap<>();
+
+    private static final class Entry {
+        List<StandingQuery> queries = List.of();
+
+        @Nullable
+        PlanCosts costs;
+
+        long earliestRefreshMillis = Long.MIN_VALUE;
+        long latestRefreshMillis = Long.MIN_VALUE;
+    }
+
+    private record Estimate(PlanCosts costs, boolean sampled) {}
+
+    PlanCostCache(ClusterControl control, Scope term, Executor planningThread) {
+        this.control = control;
+        this.term = term;
+        this.planningThread = planningThread;
+    }
+
+    /** Returns the last known costs of {@code dataflow}, and starts to refresh them if they are outdated. */
+    Optional<PlanCosts> findCosts(Catalog catalog, DataflowEntry dataflow) {
+        entriesByDataflow.keySet().retainAll(catalog.dataflows().keySet());
+        Entry entry = entriesByDataflow.computeIfAbsent(dataflow.id(), _ -> new Entry());
+        List<StandingQuery> queries = catalog.listQueries(dataflow.id()).stream()
+                .filter(QueryEntry::isCurrent)
+                .map(QueryEntry::query)
+                .map(catalog.getPlan(dataflow.id()).getLatest().choices()::applyTo)
+                .toList();
+        if (term.getElapsedMillis()
+                >= (queries.equals(entry.queries) ? entry.latestRefreshMillis : entry.earliestRefreshMillis)) {
+            entry.queries = queries;
+            entry.earliestRefreshMillis = Long.MAX_VALUE;
+            entry.latestRefreshMillis = Long.MAX_VALUE;
+            term.whenDone(
+                    CompletableFuture.supplyAsync(
+                            () -> estimateCosts(catalog, dataflow.table(), queries), planningThread),
+                    estimate -> {
+                        entry.costs = estimate.costs();
+                        scheduleRefresh(entry, estimate.sampled() ? MAX_AGE_MILLIS : MAX_AGE_WITHOUT_SAMPLE_MILLIS);
+                    },
+                    failure -> {
+                        LOGGER.warn(
+                                "The costs of dataflow {} were not estimated: {}", dataflow.id(), failure.toString());
+                        scheduleRefresh(entry, MAX_AGE_MILLIS);
+                    });
+        }
+        return Optional.ofNullable(entry.costs);
+    }
+
+    private void scheduleRefresh(Entry entry, int maxAgeMillis) {
+        entry.earliestRefreshMillis = term.getElapsedMillis() + MIN_AGE_MILLIS;
+        entry.latestRefreshMillis = term.getElapsedMillis() + maxAgeMillis;
+    }
+
+    private Estimate estimateCosts(Catalog catalog, String table, List<StandingQuery> queries) {
+        StreamStatistics statistics = control.getStatistics().analyzeStream(catalog, table, control.getStatus());
+        var context = new PlanningContext(catalog.getStream(table).table(), queries, PlanChoices.NONE, statistics);
+        return new Estimate(PlanCosts.estimateCosts(context), statistics.sampledRowCount() > 0);
+    }
+}

@@ -1,0 +1,83 @@
+package io.bullpen.cluster.adaptation;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.cluster.control.StatisticsStore;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.environment.Scope;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.cost.RecentRows;
+import io.bullpen.statistics.SampleReport;
+import io.bullpen.statistics.SampleWindow;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Merges the samples that readers send to the leader. It belongs to the coordinator's thread. */
+public final class SampleCollector {
+    /** Each new sample discards what the planner has computed from the last one. */
+    private static final int PUBLICATION_INTERVAL_MILLIS = 10_000;
+
+    private final Supplier<Catalog> catalog;
+    private final StatisticsStore statistics;
+    private final Scope term;
+    private final Set<Integer> changedDataflowIds = new TreeSet<>();
+    private final SortedMap<Integer, SampleWindow> windowsByDataflow = new TreeMap<>();
+
+    public SampleCollector(Supplier<Catalog> catalog, StatisticsStore statistics, Scope term) {
+        this.catalog = catalog;
+        this.statistics = statistics;
+        this.term = term;
+    }
+
+    public void start() {
+        term.schedulePeriodically(PUBLICATION_INTERVAL_MILLIS, this::publishSamples);
+        term.schedulePeriodically(SampleReport.INTERVAL_MILLIS, this::closeIntervals);
+    }
+
+    public void onSample(NodeMessage.ReaderSample sample) {
+        Catalog current = catalog.get();
+        DataflowEntry dataflow = current.dataflows().get(sample.dataflowId());
+        // An earlier generation may have had fewer columns.
+        if (dataflow != null && current.isActive(dataflow.id(), sample.generation())) {
+            StreamTable table = current.getStream(dataflow.table()).table();
+            windowsByDataflow
+                    .compute(
+                            dataflow.id(),
+                            (_, window) -> window != null && window.getTable().equals(table)
+                                    ? window
+                                    : new SampleWindow(table))
+                    .addReport(sample.report());
+        }
+    }
+
+    /** Returns the sampled rows of a dataflow, unless it has none with the columns of {@code table}. */
+    Optional<RecentRows> findRecentRows(int dataflowId, StreamTable table) {
+        SampleWindow window = windowsByDataflow.get(dataflowId);
+        return window != null && window.getTable().equals(table) ? Optional.of(window) : Optional.empty();
+    }
+
+    private void closeIntervals() {
+        windowsByDataflow.keySet().retainAll(catalog.get().dataflows().keySet());
+        windowsByDataflow.forEach((dataflowId, window) -> {
+            if (window.closeInterval()) {
+                changedDataflowIds.add(dataflowId);
+            }
+        });
+    }
+
+    private void publishSamples() {
+        Catalog current = catalog.get();
+        statistics.retainTables(current.streams().keySet());
+        windowsByDataflow.forEach((dataflowId, window) -> {
+            DataflowEntry dataflow = current.dataflows().get(dataflowId);
+            if (dataflow != null && dataflow.primary() && changedDataflowIds.contains(dataflowId)) {
+                statistics.putSample(current.getStream(dataflow.table()), window.createSample(), term.getEpochMillis());
+            }
+        });
+        changedDataflowIds.clear();
+    }
+}

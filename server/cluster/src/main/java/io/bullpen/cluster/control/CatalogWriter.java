@@ -1,0 +1,81 @@
+package io.bullpen.cluster.control;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.RecordChunk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The leader's writer. All leaders use one transactional ID, so opening it fences the predecessor. Any failure ends
+ * the term, because the outcome of the transaction is then unknown until the catalog has been read again.
+ */
+public final class CatalogWriter {
+    private final Scope term;
+    private final CatalogLog catalogLog;
+    private final LogWriter writer;
+    private final LogPartition leasePartition;
+    private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastRenewal = lastCommit;
+    private CompletableFuture<Void> lastChunk = CompletableFuture.allOf();
+
+    public CatalogWriter(Scope term, CatalogLog catalogLog, LogWriter writer, Namespace namespace) {
+        this.term = term;
+        this.catalogLog = catalogLog;
+        this.writer = writer;
+        leasePartition = namespace.getLeasePartition();
+    }
+
+    public Catalog getCatalog() {
+        return catalogLog.getCatalog();
+    }
+
+    public boolean isConnected() {
+        return catalogLog.isConnected();
+    }
+
+    /** Records one transaction. The caller waits for it before it appends another. */
+    public CompletableFuture<Catalog> appendChanges(List<CatalogChange> changes) {
+        CatalogLog.Transaction transaction =
+                new CatalogLog.Transaction(getCatalog().version() + 1, changes);
+        return commitChunk(catalogLog.encodeTransaction(transaction))
+                .thenApplyAsync(
+                        _ -> {
+                            catalogLog.applyCommitted(transaction);
+                            return getCatalog();
+                        },
+                        term);
+    }
+
+    /** Shows the standbys that this leader can still write. Renewals do not queue, so slow ones starve nothing. */
+    public void renewLease() {
+        if (lastRenewal.isDone()) {
+            lastRenewal = enqueueCommit(() -> writer.commitMarker(leasePartition));
+        }
+    }
+
+    /** Waits for a quota outside the queue, because a standby would take over while the lease renewals wait too. */
+    public CompletableFuture<Void> commitChunk(RecordChunk chunk) {
+        long throttleMillis = writer.getThrottleMillis();
+        if (throttleMillis > 0 || !lastChunk.isDone()) {
+            CompletableFuture<Void> elapsed = new CompletableFuture<>();
+            term.whenDone(lastChunk, _ -> term.schedule(throttleMillis, () -> elapsed.complete(null)));
+            return elapsed.thenCompose(_ -> commitChunk(chunk));
+        }
+        lastChunk = enqueueCommit(() -> writer.commit(List.of(chunk)));
+        return lastChunk;
+    }
+
+    private <T> CompletableFuture<Void> enqueueCommit(Supplier<CompletableFuture<T>> commit) {
+        CompletableFuture<Void> committed = new CompletableFuture<>();
+        term.whenDone(lastCommit.thenCompose(_ -> commit.get()), _ -> committed.complete(null));
+        lastCommit = committed;
+        return committed;
+    }
+}

@@ -1,0 +1,92 @@
+package io.bullpen.cluster.control;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.graph.OperatorProfile;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What statements need from a coordinator. Any thread may call it. Futures fail with a {@code QueryException} if this
+ * coordinator does not lead.
+ */
+public interface ClusterControl {
+    /** Returns the latest catalog. On the leader, it includes every acknowledged update. */
+    Catalog getCatalog();
+
+    boolean isLeader();
+
+    /** Returns what the workers last reported. */
+    ClusterStatus getStatus();
+
+    StatisticsStore getStatistics();
+
+    /** Returns the counters of a query's operators by node ID, from each task of {@code dataflow} that answers in time. */
+    CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId);
+
+    /** Records one transaction, and returns the catalog that includes it. Updates run one at a time. */
+    CompletableFuture<Catalog> updateCatalog(Hold hold, Update update);
+
+    /** Records the changes that {@code update} computes from the latest catalog. They must change no result. */
+    default CompletableFuture<Catalog> recordChanges(Function<Catalog, List<CatalogChange>> update) {
+        return updateCatalog(
+                new Hold.Nothing(), (catalog, _) -> CompletableFuture.completedFuture(update.apply(catalog)));
+    }
+
+    /** Holds the selected dataflows, and records what {@code update} computes from the catalog and the earliest cut. */
+    default CompletableFuture<Catalog> recordAtCut(
+            Predicate<DataflowEntry> selector, BiFunction<Catalog, Long, List<CatalogChange>> update) {
+        return updateCatalog(
+                new Hold.Steps(selector),
+                (catalog, cutNanos) -> CompletableFuture.completedFuture(update.apply(catalog, cutNanos)));
+    }
+
+    /** Keeps new dataflows from starting until {@code creation} completes, so that its queries can still join them. */
+    void deferNewDataflows(CompletableFuture<?> creation);
+
+    /**
+     * Stops a dataflow, fences its writers, then removes it with its queries and checkpoints. Each writer ends at its
+     * last commit. Does nothing unless the latest catalog satisfies {@code condition}.
+     */
+    CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition);
+
+    /** What must not advance while an update is computed and recorded. */
+    sealed interface Hold {
+        /** For an update that changes no result. */
+        record Nothing() implements Hold {}
+
+        /** The selected dataflows start no step, so that the update can take effect at a cut. */
+        record Steps(Predicate<DataflowEntry> selector) implements Hold {}
+
+        /**
+         * As {@link Steps} for every dataflow of {@code table}, and their readers consume no record.
+         *
+         * @param replyListener receives the reply of each task, also in attempts that time out
+         */
+        record Readers(String table, @Nullable Consumer<NodeMessage.HoldReply> replyListener) implements Hold {
+            public Readers(String table) {
+                this(table, null);
+            }
+        }
+    }
+
+    /** Computes a transaction on the coordinator's thread, so it must be short and must not block. */
+    @FunctionalInterface
+    interface Update {
+        /**
+         * Returns the changes, or fails to record none.
+         *
+         * @param earliestCutNanos a time above everything that the held dataflows have released or committed, or
+         *     {@code Long.MIN_VALUE} if they have released nothing
+         */
+        CompletableFuture<List<CatalogChange>> computeChanges(Catalog catalog, long earliestCutNanos);
+    }
+}

@@ -1,0 +1,133 @@
+package io.bullpen.cluster.control;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.RowCounts;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The leader's view of the workers.
+ *
+ * @param lastCompleteCounts by dataflow ID, {@link #listRowCounts} when all of its tasks last reported
+ * @param logSilenceMillis the time since the log last answered this coordinator
+ * @param failuresByDataflow the cause for each dataflow whose generations fail repeatedly
+ */
+public record ClusterStatus(
+        List<WorkerStatus> workers,
+        Map<Integer, List<RowCounts>> lastCompleteCounts,
+        long logSilenceMillis,
+        Map<Integer, String> failuresByDataflow) {
+    private static final int LOG_OUTAGE_MILLIS = 3000;
+
+    public ClusterStatus(List<WorkerStatus> workers) {
+        this(workers, Map.of(), 0, Map.of());
+    }
+
+    /** Returns counts whose sum is what {@code dataflow} has committed, if {@code tasks} are all of its tasks. */
+    public static List<RowCounts> listRowCounts(DataflowEntry dataflow, List<TaskStatus> tasks) {
+        return Stream.concat(
+                        Stream.of(dataflow.proposeGeneration().recovery().rowCounts()),
+                        tasks.stream().map(TaskStatus::rowCounts))
+                .toList();
+    }
+
+    /** Returns a message for users if the log does not answer. */
+    public Optional<String> explainLogOutage() {
+        return logSilenceMillis < LOG_OUTAGE_MILLIS
+                ? Optional.empty()
+                : Optional.of(
+                        "Kafka has not answered the coordinator for %d s; check the brokers and the network to them"
+                                .formatted(TimeUnit.MILLISECONDS.toSeconds(logSilenceMillis)));
+    }
+
+    public ClusterStatus withLogSilence(long silenceMillis) {
+        return new ClusterStatus(workers, lastCompleteCounts, silenceMillis, failuresByDataflow);
+    }
+
+    public ClusterStatus withFailures(Map<Integer, String> failures) {
+        return new ClusterStatus(workers, lastCompleteCounts, logSilenceMillis, failures);
+    }
+
+    /** Takes the counts of a recovering dataflow from {@code previous}, so that its totals do not fall meanwhile. */
+    public ClusterStatus withCompleteCounts(Catalog catalog, ClusterStatus previous) {
+        Map<Integer, List<RowCounts>> counts = new HashMap<>();
+        catalog.dataflows()
+                .forEach((id, dataflow) -> counts.put(
+                        id,
+                        isRunning(dataflow)
+                                ? listRowCounts(dataflow, listTasks(dataflow))
+                                : previous.lastCompleteCounts.getOrDefault(id, List.of())));
+        return new ClusterStatus(workers, counts, logSilenceMillis, failuresByDataflow);
+    }
+
+    /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */
+    public List<TaskStatus> listTasks(DataflowEntry dataflow) {
+        Generation generation = dataflow.generation();
+        return workers.stream()
+                .filter(worker -> worker.state() != State.FAILED)
+                .flatMap(worker -> worker.tasks().stream())
+                .filter(task -> task.dataflowId() == dataflow.id()
+                        && generation != null
+                        && task.generation() == generation.number())
+                .toList();
+    }
+
+    /** Returns true if {@code dataflow} has tasks, and all of them report. */
+    public boolean isRunning(DataflowEntry dataflow) {
+        Generation generation = dataflow.generation();
+        return generation != null
+                && generation.active()
+                && listTasks(dataflow).size() >= Math.max(1, generation.tasks().size());
+    }
+
+    /** Returns the event time below which all output is committed, or {@code Long.MIN_VALUE} if that is unknown. */
+    public long findCommittedNanos(DataflowEntry dataflow) {
+        return isRunning(dataflow)
+                ? listTasks(dataflow).stream()
+                        .mapToLong(TaskStatus::committedNanos)
+                        .min()
+                        .orElseThrow()
+                : Long.MIN_VALUE;
+    }
+
+    /** Returns the time and the replay points of the last checkpoint that is known to be complete. */
+    public ReplayMark findCheckpoint(DataflowEntry dataflow) {
+        Checkpoint restored = dataflow.proposeGeneration().recovery().checkpoint();
+        return listTasks(dataflow).stream()
+                .flatMap(task -> Stream.ofNullable(task.lastCheckpoint()))
+                .map(last -> new ReplayMark(dataflow.id(), last.timeNanos(), last.replayPoints()))
+                .findFirst()
+                .orElseGet(
+                        () -> new ReplayMark(dataflow.id(), restored.position().timeNanos(), restored.replayPoints()));
+    }
+
+    /** Returns the marks of the start and of the last checkpoint of {@code dataflow}. */
+    public List<ReplayMark> listMarks(DataflowEntry dataflow) {
+        return List.of(
+                new ReplayMark(dataflow.id(), dataflow.startNanos(), dataflow.startPoints()), findCheckpoint(dataflow));
+    }
+
+    /** One worker, with the tasks of its last heartbeat. */
+    public record WorkerStatus(
+            String id, String address, int threadCount, State state, long heartbeatAgeMillis, List<TaskStatus> tasks) {}
+
+    /** Whether a worker can be given tasks. */
+    public enum State {
+        ACTIVE,
+        /** It is handing over its tasks before it exits. */
+        DRAINING,
+        /** It failed recently, and gets tasks again after a backoff. */
+        EXCLUDED,
+        /** Its heartbeats have stopped. */
+        FAILED
+    }
+}

@@ -1,0 +1,73 @@
+package io.bullpen.cluster.control;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.statistics.SampleAnalyzer;
+import io.bullpen.statistics.StreamSample;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Holds the latest sample of each stream, and what the planner has computed from it. Any thread may call it, and only {@link #analyzeStream} blocks. */
+public final class StatisticsStore {
+    private final Map<String, StoredSample> samplesByTable = new ConcurrentHashMap<>();
+    private final Map<String, Analysis> analysesByTable = new ConcurrentHashMap<>();
+
+    private record StoredSample(StreamSample sample, String topicId, long epochMillis) {}
+
+    private record Analysis(StreamSample sample, Map<String, ReferenceEntry> references, StreamStatistics statistics) {}
+
+    public void putSample(StreamEntry stream, StreamSample sample, long epochMillis) {
+        samplesByTable.put(stream.table().name(), new StoredSample(sample, stream.topicId(), epochMillis));
+    }
+
+    /** Returns the sample of {@code stream}, unless it was taken before {@code minEpochMillis}. */
+    public Optional<StreamSample> findSample(StreamEntry stream, long minEpochMillis) {
+        return Optional.ofNullable(samplesByTable.get(stream.table().name()))
+                .filter(stored -> stored.epochMillis() >= minEpochMillis
+                        && stored.topicId().equals(stream.topicId()))
+                .map(StoredSample::sample)
+                .filter(sample -> sample.table().equals(stream.table()));
+    }
+
+    /** Returns the statistics of {@code table} for the workers of {@code status}, or assumptions if it has no sample. */
+    public synchronized StreamStatistics analyzeStream(Catalog catalog, String table, ClusterStatus status) {
+        int threadCount = status.workers().stream()
+                .filter(worker -> worker.state() == ClusterStatus.State.ACTIVE)
+                .mapToInt(ClusterStatus.WorkerStatus::threadCount)
+                .sum();
+        int taskCount = Math.max(StreamStatistics.MIN_TASK_COUNT, threadCount);
+        StreamEntry stream = catalog.getStream(table);
+        StreamSample sample = findSample(stream, Long.MIN_VALUE).orElse(null);
+        if (sample == null) {
+            return StreamStatistics.createAssumed(taskCount);
+        }
+        Analysis analysis = analysesByTable.get(table);
+        Map<String, ReferenceEntry> references = catalog.references();
+        if (analysis == null
+                || !analysis.sample().equals(sample)
+                || analysis.statistics().taskCount() != taskCount
+                || !analysis.references().equals(references)) {
+            analysis = new Analysis(
+                    sample,
+                    references,
+                    SampleAnalyzer.analyzeSample(
+                            sample,
+                            taskCount,
+                            partition -> stream.getReaderTask(partition, taskCount),
+                            joined -> Objects.requireNonNull(references.get(joined.name()))
+                                    .computeRows(Long.MAX_VALUE)));
+            analysesByTable.put(table, analysis);
+        }
+        return analysis.statistics();
+    }
+
+    public void retainTables(Set<String> names) {
+        samplesByTable.keySet().retainAll(names);
+        analysesByTable.keySet().retainAll(names);
+    }
+}

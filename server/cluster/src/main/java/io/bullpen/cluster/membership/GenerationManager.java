@@ -1,0 +1,209 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.SlotChanges;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.environment.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each dataflow through its generation changes: a transaction proposes the generation, a {@link
+ * GenerationPreparer} fences its predecessor, and a second transaction activates it.
+ *
+ * <p>Dataflows change independently, and other transactions go on during a preparation. That is needed for progress: the
+ * open transaction of one failed dataflow blocks the position topic, and so every preparation, until it is fenced.
+ */
+public final class GenerationManager {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GenerationManager.class);
+
+    private final Scope term;
+    private final Membership membership;
+    private final GenerationPreparer preparer;
+    private final BiConsumer<String, NodeMessage> sender;
+    private final Runnable preparationListener;
+    private final SortedMap<Integer, ManagedDataflow> dataflows = new TreeMap<>();
+    private CompletableFuture<?> lastCreation = CompletableFuture.allOf();
+
+    private record Removal(Predicate<Catalog> condition, CompletableFuture<Catalog> result) {}
+
+    /** {@code preparationListener} runs when {@link #pollChanges} has an activation. */
+    public GenerationManager(
+            Scope term,
+            Membership membership,
+            GenerationPreparer preparer,
+            BiConsumer<String, NodeMessage> sender,
+            Runnable preparationListener) {
+        this.term = term;
+        this.membership = membership;
+        this.preparer = preparer;
+        this.sender = sender;
+        this.preparationListener = preparationListener;
+    }
+
+    /** Returns the changes that are due. The caller records them as the transaction that follows {@code catalog}. */
+    public List<CatalogChange> pollChanges(Catalog catalog) {
+        for (int id : List.copyOf(dataflows.keySet())) {
+            if (!catalog.dataflows().containsKey(id)) {
+                forgetDataflow(id, catalog);
+            }
+        }
+        ClusterStatus status = membership.sampleStatus();
+        List<CatalogChange> changes = new ArrayList<>();
+        catalog.dataflows()
+                .forEach((id, dataflow) -> changes.addAll(getDataflow(id).pollChanges(catalog, dataflow, status)));
+        return changes;
+    }
+
+    public void deferNewDataflows(CompletableFuture<?> creation) {
+        lastCreation = creation;
+    }
+
+    /**
+     * Fences the writers of a dataflow and removes it, if {@code condition} is true until then. Completes {@code result}
+     * with the catalog in either case.
+     */
+    public void requestRemoval(int dataflowId, Predicate<Catalog> condition, CompletableFuture<Catalog> result) {
+        getDataflow(dataflowId).removals.add(new Removal(condition, result));
+    }
+
+    /** Returns the cause for each dataflow that fails repeatedly, by its ID. */
+    public Map<Integer, String> describeFailures() {
+        Map<Integer, String> causes = new TreeMap<>();
+        dataflows.forEach(
+                (id, dataflow) -> dataflow.backoff.describeFailures().ifPresent(cause -> causes.put(id, cause)));
+        return causes;
+    }
+
+    /** A dataflow that has left the catalog by a merge keeps its storage, because the primary loads its checkpoint. */
+    private void forgetDataflow(int id, Catalog catalog) {
+        ManagedDataflow dataflow = Objects.requireNonNull(dataflows.remove(id));
+        Runnable complete =
+                () -> dataflow.removals.forEach(removal -> removal.result().complete(catalog));
+        term.whenDone(
+                dataflow.removed ? preparer.deleteStorage(id) : CompletableFuture.allOf(),
+                _ -> complete.run(),
+                _ -> complete.run());
+    }
+
+    private ManagedDataflow getDataflow(int id) {
+        return dataflows.computeIfAbsent(id, _ -> new ManagedDataflow());
+    }
+
+    private final class ManagedDataflow {
+        final List<Removal> removals = new ArrayList<>();
+        final RestartBackoff backoff = new RestartBackoff();
+        boolean removed;
+        private final RestartPolicy policy = new RestartPolicy(term, membership, sender, backoff);
+        private List<NodeMessage.GenerationFailure> queryFailures = List.of();
+        private int preparedNumber;
+        private GenerationPreparer.@Nullable Preparation preparation;
+
+        List<CatalogChange> pollChanges(Catalog catalog, DataflowEntry dataflow, ClusterStatus status) {
+            for (Removal removal : List.copyOf(removals)) {
+                if (!removal.condition().test(catalog)) {
+                    removals.remove(removal);
+                    removal.result().complete(catalog);
+                }
+            }
+            Generation generation = dataflow.generation();
+            if (generation != null && !generation.active()) {
+                return pollActivation(catalog, dataflow, generation);
+            }
+            if (!removals.isEmpty()) {
+                return proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
+            }
+            if (generation == null) {
+                return policy.isStartDue(catalog.listQueries(dataflow.id()).size(), !lastCreation.isDone())
+                        ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED)
+                        : List.of();
+            }
+            return policy.inspectGeneration(dataflow, generation, status)
+                    .map(restart -> proposeGeneration(dataflow, restart))
+                    .orElse(List.of());
+        }
+
+        private List<CatalogChange> proposeGeneration(DataflowEntry dataflow, RestartPolicy.Restart restart) {
+            queryFailures = restart.queryFailures();
+            return addError(dataflow, new DataflowChange.ProposeGeneration(), restart.error());
+        }
+
+        /** A new leader that finds an inactive generation prepares it again. */
+        private List<CatalogChange> pollActivation(Catalog catalog, DataflowEntry dataflow, Generation generation) {
+            if (preparedNumber != generation.number()) {
+                preparedNumber = generation.number();
+                preparation = null;
+                term.whenDone(preparer.prepareGeneration(catalog, dataflow, queryFailures), result -> {
+                    if (preparedNumber == generation.number()) {
+                        preparation = result;
+                        preparationListener.run();
+                    }
+                });
+            }
+            GenerationPreparer.Preparation prepared = preparation;
+            if (prepared == null) {
+                return List.of();
+            }
+            if (!removals.isEmpty()) {
+                removed = true;
+                DataflowEntry stopped = dataflow.withGeneration(
+                        new Generation(generation.number(), true, List.of(), prepared.recovery()));
+                return List.of(
+                        catalog.getStream(dataflow.table()).withSideOutputsOf(stopped),
+                        new CatalogChange.RemoveDataflow(dataflow.id()));
+            }
+            return generation.tasks().stream().anyMatch(membership::isAwaited)
+                    ? List.of()
+                    : activateGeneration(catalog, dataflow, prepared);
+        }
+
+        /** During a backoff the generation has no tasks, so the failed writers are fenced and statements need no hold. */
+        private List<CatalogChange> activateGeneration(
+                Catalog catalog, DataflowEntry dataflow, GenerationPreparer.Preparation prepared) {
+            List<CatalogChange> changes =
+                    new ArrayList<>(prepared.queryChanges().apply(catalog));
+            if (!changes.isEmpty()) {
+                backoff.reset();
+            }
+            boolean runs = dataflow.error() == null
+                    && prepared.error() == null
+                    && backoff.allowsStart(term.getElapsedMillis());
+            List<Generation.TaskSlot> tasks = runs ? membership.listUsableSlots() : List.of();
+            if (!tasks.isEmpty()) {
+                backoff.onStart(term.getElapsedMillis());
+            }
+            LOGGER.info(
+                    "Activating generation {} of dataflow {} with {} tasks",
+                    preparedNumber,
+                    dataflow.id(),
+                    tasks.size());
+            SlotChanges slots = SlotChanges.computeChanges(catalog.listAssignedSlots(), tasks);
+            changes.addAll(addError(
+                    dataflow, new DataflowChange.ActivateGeneration(slots, prepared.recovery()), prepared.error()));
+            return changes;
+        }
+
+        private static List<CatalogChange> addError(
+                DataflowEntry dataflow, DataflowChange change, @Nullable String error) {
+            return Stream.concat(Stream.of(change), Stream.ofNullable(error).map(DataflowChange.SetError::new))
+                    .map(each -> each.forDataflow(dataflow.id()))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.cluster.protocol.NodeMessage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Does the part of a generation change that waits for the log. No other catalog transaction waits for it. */
+interface GenerationPreparer {
+    /**
+     * Fences the last active generation of {@code dataflow}, whose successor is recorded, and reads what it committed.
+     *
+     * @param failures the reports whose causes may be single queries, which are then failed
+     */
+    CompletableFuture<Preparation> prepareGeneration(
+            Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures);
+
+    /** Deletes what the preparations of a removed dataflow have created. */
+    CompletableFuture<Void> deleteStorage(int dataflowId);
+
+    /**
+     * Where the next generation starts.
+     *
+     * @param error why the dataflow cannot run again, or null
+     * @param queryChanges computes, from the latest catalog, the changes that take failed queries out of the plan
+     */
+    record Preparation(
+            Generation.Recovery recovery,
+            @Nullable String error,
+            Function<Catalog, List<CatalogChange>> queryChanges) {}
+}

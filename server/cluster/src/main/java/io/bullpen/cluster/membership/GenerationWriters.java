@@ -1,0 +1,53 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Operations on the transactional writers of a dataflow's last active generation. */
+public record GenerationWriters(LogService log, Namespace namespace) {
+    /** Afterwards the position topic describes exactly the output that {@code dataflow} has committed. */
+    CompletableFuture<Void> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
+        Stream<String> sharedTopics = Stream.of(
+                        namespace.getPositionPartition(),
+                        namespace.getErrorPartition(),
+                        namespace.getLatePartition(dataflow.table()),
+                        namespace.getRejectedPartition(dataflow.table()))
+                .map(LogPartition::topic);
+        Stream<String> resultTopics =
+                catalog.listQueries(dataflow.id()).stream().map(QueryEntry::topic);
+        List<String> topics = Stream.of(
+                        sharedTopics, resultTopics, Stream.of(namespace.getCheckpointTopic(dataflow.id())))
+                .flatMap(Function.identity())
+                .distinct()
+                .toList();
+        return log.fenceWriters(listWriterIds(dataflow), topics);
+    }
+
+    /** Completes when {@link #fenceWriters} no longer needs any position record that was written before this call. */
+    public CompletableFuture<Void> awaitCommits(Catalog catalog) {
+        return log.awaitCommits(catalog.dataflows().values().stream()
+                .flatMap(dataflow -> listWriterIds(dataflow).stream())
+                .toList());
+    }
+
+    private List<String> listWriterIds(DataflowEntry dataflow) {
+        Generation next = dataflow.proposeGeneration();
+        int lastActive = next.recovery().generationNumber();
+        List<String> ids = new ArrayList<>();
+        for (int task = 0; task < next.tasks().size(); task++) {
+            ids.add(namespace.getOutputWriterId(dataflow.id(), lastActive, task));
+            ids.add(namespace.getStateWriterId(dataflow.id(), lastActive, task));
+        }
+        return ids;
+    }
+}

@@ -1,0 +1,238 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.catalog.Generation;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Scheduler;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides which workers get tasks. A worker that takes part in a second failure within a short time is excluded, for
+ * longer each time, so one slow or badly connected worker cannot restart the others without end.
+ */
+public final class Membership {
+    static final int FAILURE_TIMEOUT_MILLIS = 2000;
+
+    /** One false suspicion restarts every task, and both the chance of one and a worker's links grow with the cluster. */
+    private static final int FAILURE_TIMEOUT_MILLIS_PER_WORKER = 20;
+
+    /** A worker fails if it cannot read the catalog for this long while the leader can. */
+    private static final int CATALOG_TIMEOUT_MILLIS = 4000;
+
+    private static final int CATALOG_TIMEOUT_MILLIS_PER_WORKER = 100;
+    private static final int FIRST_EXCLUSION_MILLIS = 4000;
+    private static final int MAX_EXCLUSION_DOUBLINGS = 6;
+    private static final int FAILURE_MEMORY_MILLIS = 30_000;
+
+    private final Scheduler clock;
+    private final long startMillis;
+    private final SortedMap<String, Member> members = new TreeMap<>();
+    private long lastJoinMillis;
+
+    private static final class Member {
+        NodeMessage.Heartbeat heartbeat;
+        long heartbeatMillis;
+        long deadlineMillis;
+        /** When the worker last had the latest catalog, or a newer one than before. */
+        long catalogProgressMillis;
+
+        int failureCount;
+        long excludedUntilMillis = Long.MIN_VALUE;
+
+        Member(NodeMessage.Heartbeat heartbeat) {
+            this.heartbeat = heartbeat;
+        }
+    }
+
+    public Membership(Scheduler clock) {
+        this.clock = clock;
+        startMillis = clock.getElapsedMillis();
+        lastJoinMillis = startMillis;
+    }
+
+    public void onHeartbeat(NodeMessage.Heartbeat heartbeat, long catalogVersion, boolean leaderConnectedToLog) {
+        long nowMillis = clock.getElapsedMillis();
+        boolean known = members.containsKey(heartbeat.worker().id());
+        Member member = members.computeIfAbsent(heartbeat.worker().id(), _ -> new Member(heartbeat));
+        boolean joined = !known || !member.heartbeat.worker().equals(heartbeat.worker());
+        if (joined) {
+            lastJoinMillis = nowMillis;
+        }
+        boolean advanced = heartbeat.catalogVersion() > member.heartbeat.catalogVersion();
+        boolean current = heartbeat.catalogVersion() >= catalogVersion && heartbeat.connectedToLog();
+        if (joined || advanced || current || heartbeat.throttled() || !leaderConnectedToLog) {
+            member.catalogProgressMillis = nowMillis;
+        }
+        member.heartbeat = heartbeat;
+        member.heartbeatMillis = nowMillis;
+        member.deadlineMillis = nowMillis + computeTimeoutMillis();
+        for (NodeMessage.GenerationFailure failure : heartbeat.failures()) {
+            streamUnreachable(failure)
+                    .forEach(peer ->
+                            peer.deadlineMillis = Math.min(peer.deadlineMillis, nowMillis + getConfirmationMillis()));
+        }
+    }
+
+    /** Returns the time in which a worker that a peer reports unreachable must send a heartbeat. */
+    int getConfirmationMillis() {
+        return NodeEnvironment.computeHeartbeatIntervalMillis(members.size()) * 5 / 2;
+    }
+
+    /** Extends every deadline by a time in which this coordinator itself did not run. */
+    public void discountPause(long pauseMillis) {
+        for (Member member : members.values()) {
+            member.deadlineMillis += pauseMillis;
+            member.catalogProgressMillis += pauseMillis;
+        }
+    }
+
+    /** Returns true if no worker has joined recently, so that workers started together share one generation. */
+    boolean isSettled() {
+        return clock.getElapsedMillis() - lastJoinMillis >= getConfirmationMillis();
+    }
+
+    /** Returns true if a worker that has not failed reports a catalog older than {@code catalogVersion}. */
+    public boolean hasWorkerBehind(long catalogVersion) {
+        return members.values().stream()
+                .anyMatch(member -> getState(member) != ClusterStatus.State.FAILED
+                        && member.heartbeat.catalogVersion() < catalogVersion);
+    }
+
+    /** Returns true if workers have sent heartbeats to this leader, and all of them have stopped. */
+    public boolean hasLostAllWorkers() {
+        return !members.isEmpty() && streamMembers(ClusterStatus.State.FAILED).count() == members.size();
+    }
+
+    /** Returns true if a new leader may simply not have heard from the worker of {@code slot} yet. */
+    boolean isAwaited(Generation.TaskSlot slot) {
+        return !members.containsKey(slot.workerId())
+                && clock.getElapsedMillis() - startMillis < 2 * FAILURE_TIMEOUT_MILLIS;
+    }
+
+    /** Returns true if the process that was given {@code slot} has failed or been replaced. */
+    boolean isLost(Generation.TaskSlot slot) {
+        Member member = members.get(slot.workerId());
+        return member == null
+                || member.heartbeat.worker().incarnation() != slot.incarnation()
+                || getState(member) == ClusterStatus.State.FAILED;
+    }
+
+    /** Returns the failures that workers report for a generation, by worker ID. */
+    SortedMap<String, NodeMessage.GenerationFailure> findFailures(int dataflowId, int generation) {
+        SortedMap<String, NodeMessage.GenerationFailure> failures = new TreeMap<>();
+        members.forEach((id, member) -> member.heartbeat.failures().stream()
+                .filter(failure -> failure.dataflowId() == dataflowId && failure.generation() == generation)
+                .forEach(failure -> failures.put(id, failure)));
+        return failures;
+    }
+
+    /** Returns the worker that most reports involve, as the reporter or as an unreachable peer. */
+    String findMostInvolved(SortedMap<String, NodeMessage.GenerationFailure> failures) {
+        SortedMap<String, Integer> counts = new TreeMap<>();
+        failures.forEach((reporter, failure) -> {
+            counts.merge(reporter, Math.max(1, failure.unreachableAddresses().size()), Integer::sum);
+            streamUnreachable(failure)
+                    .forEach(peer -> counts.merge(peer.heartbeat.worker().id(), 1, Integer::sum));
+        });
+        return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
+
+    /** Returns true if a worker that {@code failures} report as unreachable still sends heartbeats. */
+    boolean hasBrokenLink(SortedMap<String, NodeMessage.GenerationFailure> failures) {
+        return failures.values().stream()
+                .flatMap(this::streamUnreachable)
+                .anyMatch(peer -> getState(peer) == ClusterStatus.State.ACTIVE);
+    }
+
+    void countFailure(String workerId) {
+        countFailure(workerId, 1);
+    }
+
+    /** Excludes the worker at once, because a generation on the same workers would wait for the same link to time out. */
+    void countLinkFailure(String workerId) {
+        countFailure(workerId, 2);
+    }
+
+    private void countFailure(String workerId, int minFailureCount) {
+        Member member = members.get(workerId);
+        long nowMillis = clock.getElapsedMillis();
+        // Several dataflows report the same incident at about the same time.
+        if (member == null || nowMillis < member.excludedUntilMillis + getConfirmationMillis()) {
+            return;
+        }
+        member.failureCount = nowMillis > member.excludedUntilMillis + FAILURE_MEMORY_MILLIS
+                ? minFailureCount
+                : member.failureCount + 1;
+        int doublings = Math.min(member.failureCount - 2, MAX_EXCLUSION_DOUBLINGS);
+        member.excludedUntilMillis = nowMillis + (doublings < 0 ? 0 : (long) FIRST_EXCLUSION_MILLIS << doublings);
+    }
+
+    /** Returns one slot per thread of each active worker. If all are excluded, the one that failed least is used. */
+    List<Generation.TaskSlot> listUsableSlots() {
+        List<Member> usable = streamMembers(ClusterStatus.State.ACTIVE).toList();
+        if (usable.isEmpty()) {
+            usable =
+                    streamMembers(ClusterStatus.State.EXCLUDED)
+                            .min(Comparator.comparingLong(member -> member.excludedUntilMillis))
+                            .stream()
+                            .toList();
+            usable.forEach(member -> member.excludedUntilMillis = clock.getElapsedMillis());
+        }
+        return usable.stream()
+                .map(member -> member.heartbeat.worker())
+                .flatMap(worker -> IntStream.range(0, worker.threadCount())
+                        .mapToObj(thread ->
+                                new Generation.TaskSlot(worker.id(), worker.incarnation(), worker.address(), thread)))
+                .toList();
+    }
+
+    public ClusterStatus sampleStatus() {
+        return new ClusterStatus(
+                members.values().stream().map(this::describeMember).toList());
+    }
+
+    private ClusterStatus.WorkerStatus describeMember(Member member) {
+        NodeMessage.WorkerIdentity worker = member.heartbeat.worker();
+        ClusterStatus.State state = getState(member);
+        List<TaskStatus> tasks = state == ClusterStatus.State.FAILED ? List.of() : member.heartbeat.tasks();
+        long ageMillis = clock.getElapsedMillis() - member.heartbeatMillis;
+        return new ClusterStatus.WorkerStatus(
+                worker.id(), worker.address(), worker.threadCount(), state, ageMillis, tasks);
+    }
+
+    private ClusterStatus.State getState(Member member) {
+        long nowMillis = clock.getElapsedMillis();
+        long catalogTimeoutMillis =
+                Math.max(CATALOG_TIMEOUT_MILLIS, members.size() * CATALOG_TIMEOUT_MILLIS_PER_WORKER);
+        if (nowMillis > member.deadlineMillis || nowMillis > member.catalogProgressMillis + catalogTimeoutMillis) {
+            return ClusterStatus.State.FAILED;
+        }
+        if (member.heartbeat.draining()) {
+            return ClusterStatus.State.DRAINING;
+        }
+        return nowMillis < member.excludedUntilMillis ? ClusterStatus.State.EXCLUDED : ClusterStatus.State.ACTIVE;
+    }
+
+    private long computeTimeoutMillis() {
+        return Math.max(FAILURE_TIMEOUT_MILLIS, members.size() * FAILURE_TIMEOUT_MILLIS_PER_WORKER);
+    }
+
+    private Stream<Member> streamMembers(ClusterStatus.State state) {
+        return members.values().stream().filter(member -> getState(member) == state);
+    }
+
+    private Stream<Member> streamUnreachable(NodeMessage.GenerationFailure failure) {
+        return members.values().stream()
+                .filter(member -> failure.unreachableAddresses()
+                        .contains(member.heartbeat.worker().address()));
+    }
+}

@@ -1,0 +1,53 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.cluster.control.SystemTopics;
+import io.bullpen.cluster.lifecycle.QueryIsolation;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.QueryException;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Prepares generations from the position topic. */
+public record RecoveryReader(LogService log, Namespace namespace) implements GenerationPreparer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryReader.class);
+
+    @Override
+    public CompletableFuture<Preparation> prepareGeneration(
+            Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
+        Generation next = Objects.requireNonNull(dataflow.generation());
+        CompletableFuture<Void> fenced = next.tasks().isEmpty()
+                ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id())
+                : new GenerationWriters(log, namespace).fenceWriters(catalog, dataflow);
+        return fenced.thenCompose(_ -> PositionLog.readRecovery(
+                        log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
+                .thenCompose(recovery -> new QueryIsolation(log, namespace)
+                        .prepareChanges(catalog, dataflow.id(), recovery, failures)
+                        .thenApply(queryChanges -> new Preparation(recovery, null, queryChanges)))
+                .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteStorage(int dataflowId) {
+        return log.deleteTopic(namespace.getCheckpointTopic(dataflowId));
+    }
+
+    /** A position record that cannot be read stops its dataflow, because every leader would fail on it again. */
+    private static CompletableFuture<Preparation> stopIfUnreadable(int dataflowId, Generation next, Throwable failure) {
+        if (!(failure instanceof QueryException)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        LOGGER.error("Stopping dataflow {}: {}", dataflowId, failure.getMessage());
+        return CompletableFuture.completedFuture(
+                new Preparation(next.recovery(), String.valueOf(failure.getMessage()), _ -> List.of()));
+    }
+}

@@ -1,0 +1,146 @@
+package io.bullpen.cluster.source;
+
+import io.bullpen.catalog.ArrivalBound;
+import io.bullpen.catalog.ArrivalBounds;
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.ReadFrontier;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.protocol.BoundRequest;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Records an {@link ArrivalBound} when a reader stops at a record that is too far ahead of its clock. All readers of the
+ * stream are held meanwhile, so the bound rejects nothing that one of them has already accepted.
+ */
+public final class ArrivalRecorder {
+    private static final int POLL_MILLIS = 50;
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final Scope term;
+    private final Map<StreamTable, CompletableFuture<Catalog>> updatesByTable = new HashMap<>();
+
+    public ArrivalRecorder(ClusterControl control, LogService log, Scope term) {
+        this.control = control;
+        this.log = log;
+        this.term = term;
+    }
+
+    public void start() {
+        term.schedulePeriodically(POLL_MILLIS, () -> {
+            Catalog catalog = control.getCatalog();
+            updatesByTable.values().removeIf(CompletableFuture::isDone);
+            catalog.dataflows().values().stream()
+                    .filter(dataflow -> control.getStatus().listTasks(dataflow).stream()
+                            .flatMap(task -> task.partitions().stream())
+                            .anyMatch(reader -> isWaiting(catalog, dataflow.table(), reader)))
+                    .map(dataflow -> catalog.getStream(dataflow.table()).table())
+                    .filter(table -> !updatesByTable.containsKey(table))
+                    .forEachOrdered(table -> updatesByTable.put(table, recordBounds(table)));
+        });
+    }
+
+    /** Lists the offsets first, so that they exist at every time that is read under the hold. */
+    private CompletableFuture<Catalog> recordBounds(StreamTable table) {
+        List<NodeMessage.HoldReply> replies = new ArrayList<>();
+        ClusterControl.Hold hold = new ClusterControl.Hold.Readers(table.name(), replies::add);
+        return log.listOffsets(table.topic())
+                .thenCompose(offsets -> control.updateCatalog(hold, (catalog, _) -> {
+                    Map<Integer, List<TaskStatus.PartitionStatus>> readersByPartition = replies.stream()
+                            .filter(reply -> reply.catalogVersion() == catalog.version())
+                            .flatMap(reply -> reply.partitions().stream())
+                            .sorted(Comparator.comparingLong(TaskStatus.PartitionStatus::nextOffset))
+                            .collect(Collectors.groupingBy(TaskStatus.PartitionStatus::partition));
+                    List<ArrivalBound> bounds = IntStream.range(0, offsets.size())
+                            .mapToObj(partition -> chooseBound(
+                                    catalog,
+                                    table,
+                                    readersByPartition.getOrDefault(partition, List.of()),
+                                    offsets.get(partition).end()))
+                            .flatMap(Optional::stream)
+                            .toList();
+                    return CompletableFuture.completedFuture(
+                            List.of(new CatalogChange.AddArrivalBounds(table.name(), bounds)));
+                }));
+    }
+
+    /** Answers the first that waits among the {@code readers} of one partition, which are in offset order. */
+    private Optional<ArrivalBound> chooseBound(
+            Catalog catalog, StreamTable table, List<TaskStatus.PartitionStatus> readers, long endOffset) {
+        TaskStatus.PartitionStatus waiting = readers.stream()
+                .filter(reader -> reader.nextOffset() < endOffset && isWaiting(catalog, table.name(), reader))
+                .findFirst()
+                .orElse(null);
+        if (waiting == null) {
+            return Optional.empty();
+        }
+        int partition = waiting.partition();
+        BoundRequest request = Objects.requireNonNull(waiting.boundRequest());
+        ArrivalBounds recorded = catalog.getStream(table.name()).getArrivalBounds(partition);
+        // With the later of two clocks, one slow clock rejects no punctual record.
+        long nowNanos = Math.max(term.getEpochNanos(), request.clockNanos());
+        OffsetRange consumed =
+                new OffsetRange(waiting.nextOffset(), readers.getLast().nextOffset());
+        boolean consumedElsewhere = consumed.contains(waiting.nextOffset());
+        if (!consumedElsewhere
+                && canExtendLast(recorded, request, nowNanos + Objects.requireNonNull(table.maxFutureSkewNanos()))) {
+            long startOffset = recorded.bounds().getLast().offsets().start();
+            return Optional.of(new ArrivalBound(partition, new OffsetRange(startOffset, endOffset), nowNanos));
+        }
+        if (!recorded.canAddBound(findReplayOffset(catalog, table.name(), partition))) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                consumedElsewhere
+                        ? new ArrivalBound(partition, consumed, Long.MAX_VALUE)
+                        : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos));
+    }
+
+    /**
+     * Returns true if {@code limitNanos} gives the same outcome for every record since the start of the last bound. A
+     * producer that stays 50 minutes ahead thus needs a new bound only every 49 minutes.
+     */
+    private static boolean canExtendLast(ArrivalBounds recorded, BoundRequest request, long limitNanos) {
+        return !recorded.bounds().isEmpty()
+                && request.observedOffset()
+                        <= recorded.bounds().getLast().offsets().start()
+                && request.maxAdmittedNanos() <= limitNanos
+                && limitNanos < request.minRejectedNanos();
+    }
+
+    /** Returns the lowest offset of {@code partition} that a recovery would read. */
+    private long findReplayOffset(Catalog catalog, String table, int partition) {
+        return catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.table().equals(table) && dataflow.error() == null)
+                .mapToLong(dataflow -> control.getStatus()
+                        .findCheckpoint(dataflow)
+                        .findPoint(partition)
+                        .map(SourcePoint::offset)
+                        .orElse(0L))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static boolean isWaiting(Catalog catalog, String table, TaskStatus.PartitionStatus reader) {
+        return reader.boundRequest() != null
+                && !ReadFrontier.of(catalog, table, reader.partition())
+                        .hasPassed(reader.nextOffset(), reader.watermarkNanos());
+    }
+}

@@ -1,0 +1,108 @@
+package io.bullpen.cluster.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Implements {@code 'idle-timeout'}: records the watermark advances of each stream's idle partitions. */
+public final class IdleMonitor {
+    static final int POLL_MILLIS = 1000;
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final Scope term;
+    private final Map<StreamTable, StreamState> statesByTable = new HashMap<>();
+
+    /** A stream has at most one listing and one update in progress, and waits for no other stream. */
+    private final class StreamState {
+        final IdlePartitions partitions = new IdlePartitions(term);
+        CompletableFuture<?> listing = CompletableFuture.allOf();
+        CompletableFuture<?> update = CompletableFuture.allOf();
+    }
+
+    public IdleMonitor(ClusterControl control, LogService log, Scope term) {
+        this.control = control;
+        this.log = log;
+        this.term = term;
+    }
+
+    public void start() {
+        term.schedulePeriodically(POLL_MILLIS, () -> {
+            List<StreamEntry> streams = control.getCatalog().streams().values().stream()
+                    .filter(stream -> stream.timing().idleTimeoutNanos() != null)
+                    .toList();
+            statesByTable
+                    .keySet()
+                    .retainAll(streams.stream().map(StreamEntry::table).toList());
+            streams.forEach(stream ->
+                    pollStream(stream, statesByTable.computeIfAbsent(stream.table(), _ -> new StreamState())));
+        });
+    }
+
+    private void pollStream(StreamEntry stream, StreamState state) {
+        if (state.listing.isDone()) {
+            String topic = stream.table().topic();
+            // Without enough in-sync replicas, Kafka lists offsets but refuses the producers' records.
+            CompletableFuture<Boolean> inSync = log.describeTopic(topic)
+                    .thenApply(found -> found.filter(TopicDescription::inSync).isPresent());
+            CompletableFuture<List<OffsetRange>> listing =
+                    log.listOffsets(topic).thenCombine(inSync, (offsets, _) -> offsets);
+            state.listing = listing;
+            term.whenDone(
+                    listing,
+                    offsets -> {
+                        if (!inSync.join()) {
+                            state.partitions.restartTimeouts();
+                        } else if (state.update.isDone()) {
+                            state.update = checkStream(stream, state.partitions, offsets);
+                        }
+                    },
+                    _ -> state.partitions.restartTimeouts());
+        }
+    }
+
+    private CompletableFuture<Catalog> checkStream(
+            StreamEntry stream, IdlePartitions partitions, List<OffsetRange> offsets) {
+        StreamTable table = stream.table();
+        List<Integer> dataflowIds = new ArrayList<>();
+        List<TaskStatus.PartitionStatus> reports = new ArrayList<>();
+        for (DataflowEntry dataflow : control.getCatalog().dataflows().values()) {
+            if (dataflow.table().equals(table.name())) {
+                dataflowIds.add(dataflow.id());
+                control.getStatus().listTasks(dataflow).forEach(task -> reports.addAll(task.partitions()));
+            }
+        }
+        List<SourcePoint> advances = partitions.computeAdvances(stream, offsets, reports);
+        if (advances.isEmpty()) {
+            return CompletableFuture.completedFuture(control.getCatalog());
+        }
+        // Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late.
+        return control.updateCatalog(
+                new ClusterControl.Hold.Readers(table.name()),
+                (catalog, _) -> log.listOffsets(table.topic()).thenApply(latest -> {
+                    List<SourcePoint> confirmed = advances.stream()
+                            .filter(point -> point.offset()
+                                    == latest.get(point.partition()).end())
+                            .toList();
+                    boolean sameTable = dataflowIds.stream()
+                            .anyMatch(id -> catalog.dataflows().containsKey(id));
+                    return sameTable
+                            ? List.of(new CatalogChange.AdvanceWatermarks(table.name(), confirmed))
+                            : List.of();
+                }));
+    }
+}

@@ -1,0 +1,79 @@
+package io.bullpen.cluster.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Copies the replay points of a checkpoint to its stream's marks, once per interval of event time. */
+public final class MarkRecorder {
+    private static final int POLL_MILLIS = 5000;
+    private static final long MARK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final Scope term;
+
+    public MarkRecorder(ClusterControl control, LogService log, Scope term) {
+        this.control = control;
+        this.log = log;
+        this.term = term;
+    }
+
+    public void start() {
+        term.repeatWithDelay(POLL_MILLIS, () -> {
+            Catalog catalog = control.getCatalog();
+            return Futures.collectAll(catalog.dataflows().values().stream()
+                    .flatMap(dataflow -> recordDueMark(catalog.getStream(dataflow.table()), dataflow).stream())
+                    .toList());
+        });
+    }
+
+    private Optional<CompletableFuture<Catalog>> recordDueMark(StreamEntry stream, DataflowEntry dataflow) {
+        return control.getStatus().listMarks(dataflow).stream()
+                .filter(mark -> stream.marks().stream()
+                        .noneMatch(recorded -> computeInterval(recorded) == computeInterval(mark)))
+                .findFirst()
+                .map(mark -> recordMark(stream.table(), mark));
+    }
+
+    private CompletableFuture<Catalog> recordMark(StreamTable table, ReplayMark mark) {
+        return log.listOffsets(table.topic())
+                .thenCompose(offsets -> control.recordChanges(catalog -> catalog.dataflows()
+                                        .containsKey(mark.dataflowId())
+                                && offsets.size()
+                                        >= catalog.getStream(table.name()).partitionCount()
+                        ? List.of(new CatalogChange.AddMark(
+                                table.name(), mark, listFirstReadableOffsets(catalog, table, offsets)))
+                        : List.of()));
+    }
+
+    /** A replay can begin below the {@code retained} offsets, with the records in its dataflow's archive. */
+    private List<Long> listFirstReadableOffsets(Catalog catalog, StreamTable table, List<OffsetRange> retained) {
+        List<ReplayMark> checkpoints = catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.table().equals(table.name()))
+                .map(control.getStatus()::findCheckpoint)
+                .toList();
+        return IntStream.range(0, retained.size())
+                .mapToObj(partition -> checkpoints.stream()
+                        .mapToLong(checkpoint -> checkpoint.getOffset(partition))
+                        .reduce(retained.get(partition).start(), Math::min))
+                .toList();
+    }
+
+    private static long computeInterval(ReplayMark mark) {
+        return Math.floorDiv(mark.timeNanos(), MARK_INTERVAL_NANOS);
+    }
+}

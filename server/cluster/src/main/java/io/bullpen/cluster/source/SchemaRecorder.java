@@ -1,0 +1,118 @@
+package io.bullpen.cluster.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.RegistryTransport;
+import io.bullpen.formats.confluent.RegistryClient;
+import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a writer schema from its registry to the catalog when a reader stops at a record that names it. Until that
+ * succeeds the reader waits, so a failure of the registry delays records and rejects none.
+ */
+public final class SchemaRecorder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SchemaRecorder.class);
+    private static final int POLL_MILLIS = 50;
+    private static final int RETRY_MILLIS = 2000;
+
+    /** A schema counts as missing only if it still is after this time, because a replica of the registry can lag. */
+    private static final int CONFIRMATION_MILLIS = 1000;
+
+    private final ClusterControl control;
+    private final RegistryTransport transport;
+    private final Scope term;
+    private final Set<String> busyTables = new HashSet<>();
+
+    public SchemaRecorder(ClusterControl control, RegistryTransport transport, Scope term) {
+        this.control = control;
+        this.transport = transport;
+        this.term = term;
+    }
+
+    public void start() {
+        term.schedulePeriodically(POLL_MILLIS, () -> {
+            Catalog catalog = control.getCatalog();
+            for (DataflowEntry dataflow : catalog.dataflows().values()) {
+                StreamEntry stream = catalog.getStream(dataflow.table());
+                if (stream.table().format().usesRegistry() && !busyTables.contains(dataflow.table())) {
+                    serveReaders(
+                            stream,
+                            control.getStatus().listTasks(dataflow).stream()
+                                    .flatMap(task -> task.partitions().stream())
+                                    .filter(reader -> isWaiting(stream, reader))
+                                    .toList());
+                }
+            }
+        });
+    }
+
+    private void serveReaders(StreamEntry stream, List<TaskStatus.PartitionStatus> readers) {
+        if (!readers.isEmpty()) {
+            busyTables.add(stream.table().name());
+            lookUpSchemas(stream, readers, found -> {
+                if (found.missingSchemas().isEmpty()) {
+                    recordHistory(stream, found);
+                } else {
+                    term.schedule(
+                            CONFIRMATION_MILLIS,
+                            () -> lookUpSchemas(stream, readers, confirmed -> recordHistory(stream, confirmed)));
+                }
+            });
+        }
+    }
+
+    private void lookUpSchemas(
+            StreamEntry stream, List<TaskStatus.PartitionStatus> readers, Consumer<SchemaHistory> listener) {
+        StreamTable table = stream.table();
+        RegistryClient registry = new RegistryClient(transport, table, table.format());
+        term.whenDone(
+                Futures.collectAll(readers.stream()
+                        .map(reader -> registry.resolveSchemas(
+                                reader.awaitedSchemaIds(), reader.partition(), reader.endOffset()))
+                        .toList()),
+                histories -> listener.accept(histories.stream().reduce(SchemaHistory.EMPTY, SchemaHistory::plus)),
+                failure -> retryLater(table.name(), failure));
+    }
+
+    private void recordHistory(StreamEntry stream, SchemaHistory history) {
+        String name = stream.table().name();
+        term.whenDone(
+                control.recordChanges(catalog -> {
+                    StreamEntry latest = catalog.streams().get(name);
+                    return latest != null
+                                    && latest.table().equals(stream.table())
+                                    && latest.topicId().equals(stream.topicId())
+                            ? List.of(new CatalogChange.AddSchemaHistory(name, history))
+                            : List.of();
+                }),
+                _ -> busyTables.remove(name),
+                failure -> retryLater(name, failure));
+    }
+
+    private void retryLater(String table, Throwable failure) {
+        LOGGER.warn(
+                "Table {} waits for a schema: {}",
+                table,
+                Scope.unwrapFailure(failure).getMessage());
+        term.schedule(RETRY_MILLIS, () -> busyTables.remove(table));
+    }
+
+    /** A status can be older than the catalog. */
+    private static boolean isWaiting(StreamEntry stream, TaskStatus.PartitionStatus reader) {
+        return !reader.awaitedSchemaIds().stream()
+                .allMatch(id -> stream.schemaHistory().isDecided(id, reader.partition(), reader.nextOffset()));
+    }
+}

@@ -1,0 +1,59 @@
+package io.bullpen.cluster.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.PartitionAddition;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.TopicDescription;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Records partitions that are added to a source topic. Readers themselves notice a topic that is deleted. */
+public final class TopicMonitor {
+    private static final int POLL_MILLIS = 2000;
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final Scope term;
+
+    public TopicMonitor(ClusterControl control, LogService log, Scope term) {
+        this.control = control;
+        this.log = log;
+        this.term = term;
+    }
+
+    public void start() {
+        term.repeatWithDelay(
+                POLL_MILLIS,
+                () -> Futures.collectAll(control.getCatalog().streams().values().stream()
+                        .map(this::checkStream)
+                        .toList()));
+    }
+
+    private CompletableFuture<Catalog> checkStream(StreamEntry stream) {
+        String table = stream.table().name();
+        return log.describeTopic(stream.table().topic())
+                .thenCompose(description -> description
+                        .filter(topic -> hasGrown(stream, topic))
+                        .map(topic -> control.recordAtCut(
+                                dataflow -> dataflow.table().equals(table),
+                                (catalog, cutNanos) -> addPartitions(catalog, table, topic, cutNanos)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(control.getCatalog())));
+    }
+
+    private static boolean hasGrown(StreamEntry stream, TopicDescription topic) {
+        return topic.id().equals(stream.topicId()) && topic.partitionCount() > stream.partitionCount();
+    }
+
+    private static List<CatalogChange> addPartitions(
+            Catalog catalog, String table, TopicDescription topic, long cutNanos) {
+        StreamEntry stream = catalog.streams().get(table);
+        return stream != null && hasGrown(stream, topic)
+                ? PartitionAddition.listChanges(catalog, table, topic.partitionCount(), cutNanos)
+                : List.of();
+    }
+}

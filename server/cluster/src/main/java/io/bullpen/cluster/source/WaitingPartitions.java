@@ -1,0 +1,60 @@
+package io.bullpen.cluster.source;
+
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.SampledValue;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the source partitions whose records one dataflow may need for longer than their retention. While steps run and
+ * records arrive, the next checkpoint normally passes them.
+ */
+final class WaitingPartitions {
+    private static final int MIN_WAIT_MILLIS = 5000;
+
+    private final Map<Integer, SampledValue> readOffsetsByPartition = new HashMap<>();
+    private final SampledValue committedNanos = new SampledValue();
+    private List<TaskStatus.PartitionStatus> lastSample = List.of();
+    private long sampledMillis;
+    private List<Integer> laggingPartitions = List.of();
+
+    /** Returns the partitions to archive. {@code retentionMillis} is that of the source, or -1 for no limit. */
+    List<Integer> observeStatus(
+            DataflowEntry dataflow, int partitionCount, ClusterStatus status, long retentionMillis, long nowMillis) {
+        List<TaskStatus.PartitionStatus> partitions = status.listTasks(dataflow).stream()
+                .flatMap(task -> task.partitions().stream())
+                .toList();
+        if (lastSample.isEmpty() || (retentionMillis >= 0 && nowMillis - sampledMillis >= retentionMillis / 3)) {
+            sampleLag(partitions, status.findCheckpoint(dataflow), nowMillis);
+        }
+        SortedSet<Integer> waiting = new TreeSet<>(laggingPartitions);
+        for (TaskStatus.PartitionStatus partition : partitions) {
+            long quietMillis = readOffsetsByPartition
+                    .computeIfAbsent(partition.partition(), _ -> new SampledValue())
+                    .measureAgeMillis(partition.nextOffset(), nowMillis);
+            if (quietMillis >= MIN_WAIT_MILLIS && partition.nextOffset() >= partition.endOffset()) {
+                waiting.add(partition.partition());
+            }
+        }
+        return committedNanos.measureAgeMillis(status.findCommittedNanos(dataflow), nowMillis) >= MIN_WAIT_MILLIS
+                ? IntStream.range(0, partitionCount).boxed().toList()
+                : List.copyOf(waiting);
+    }
+
+    /** A partition lags if {@code checkpoint} still needs a record that existed at the previous sample. */
+    private void sampleLag(List<TaskStatus.PartitionStatus> partitions, ReplayMark checkpoint, long nowMillis) {
+        laggingPartitions = lastSample.stream()
+                .filter(partition -> checkpoint.getOffset(partition.partition()) < partition.endOffset())
+                .map(TaskStatus.PartitionStatus::partition)
+                .toList();
+        lastSample = partitions;
+        sampledMillis = nowMillis;
+    }
+}

@@ -1,0 +1,187 @@
+package io.bullpen.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class GenerationManagerTest extends MembershipFixture implements GenerationPreparer {
+    private final GenerationManager manager = new GenerationManager(term, membership, this, (_, _) -> {}, () -> {});
+    private final List<Integer> preparedIds = new ArrayList<>();
+    private final List<Integer> deletedIds = new ArrayList<>();
+    private CompletableFuture<Void> positionsReadable = CompletableFuture.allOf();
+    private Catalog catalog = Catalog.EMPTY;
+
+    @BeforeEach
+    void startTwoDataflows() {
+        var create = (Statement.CreateTable)
+                StatementParser.parseStatement(
+                        SqlText.of(
+                                "CREATE TABLE t (ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND) WITH ('topic' = 't', 'format' = 'json')"));
+        catalog = catalog.apply(List.of(
+                new StreamEntry((StreamTable) create.table(), "id", 1, List.of(), Map.of()),
+                createDataflow(1),
+                createDataflow(2)));
+        runHeartbeats(2000);
+        preparedIds.clear();
+    }
+
+    @Test
+    void defersTheFirstGenerationWhileQueriesAreBeingCreated() {
+        CompletableFuture<Void> creation = new CompletableFuture<>();
+        manager.deferNewDataflows(creation);
+        catalog = catalog.apply(List.of(createDataflow(3)));
+        runHeartbeats(10_000);
+        assertThat(getGeneration(3)).isNull();
+
+        creation.complete(null);
+        runHeartbeats(500);
+        assertThat(listWorkers(3)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void recordsAGenerationBeforeItFencesAndActivatesItAfterwards() {
+        positionsReadable = new CompletableFuture<>();
+        failuresByWorker.remove("b");
+        runHeartbeats(5000);
+        assertThat(getGeneration(1).number()).isEqualTo(2);
+        assertThat(getGeneration(1).active()).isFalse();
+
+        positionsReadable.complete(null);
+        runHeartbeats(200);
+        assertThat(catalog.isActive(1, 2)).isTrue();
+        assertThat(listWorkers(1)).containsExactly("a", "c");
+    }
+
+    @Test
+    void completesAGenerationThatAnotherLeaderProposed() {
+        catalog = catalog.apply(List.of(new DataflowChange.ProposeGeneration().forDataflow(1)));
+        runHeartbeats(200);
+
+        assertThat(preparedIds).containsExactly(1);
+        assertThat(catalog.isActive(1, 2)).isTrue();
+    }
+
+    @Test
+    void fencesAFailedDataflowWhileARemovalWaitsForPositions() {
+        positionsReadable = new CompletableFuture<>();
+        CompletableFuture<Catalog> removal = new CompletableFuture<>();
+        manager.requestRemoval(2, _ -> true, removal);
+        runHeartbeats(500);
+        failGeneration("a commit failed", false, null);
+        assertThat(preparedIds).containsExactly(2, 1);
+        assertThat(removal).isNotDone();
+
+        positionsReadable.complete(null);
+        runHeartbeats(500);
+        assertThat(removal.getNow(null).dataflows()).containsOnlyKeys(1);
+        assertThat(deletedIds).containsExactly(2);
+    }
+
+    @Test
+    void restartsADataflowThatIsNeededAgainDuringItsRemoval() {
+        CompletableFuture<Catalog> removal = new CompletableFuture<>();
+        manager.requestRemoval(2, _ -> preparedIds.isEmpty(), removal);
+        runHeartbeats(500);
+
+        assertThat(removal).isCompleted();
+        assertThat(catalog.isActive(2, 2)).isTrue();
+        assertThat(deletedIds).isEmpty();
+    }
+
+    @Test
+    void stopsADataflowAfterAPermanentFailure() {
+        failGeneration("records are gone", true, null);
+        runHeartbeats(60_000);
+
+        assertThat(catalog.dataflows().get(1).error()).isEqualTo("records are gone");
+        assertThat(catalog.isActive(1, 2)).isTrue();
+        assertThat(listWorkers(1)).isEmpty();
+    }
+
+    @Test
+    void doublesTheTimeBetweenStartsFromTheThirdFailure() {
+        List<Long> intervalSeconds = new ArrayList<>();
+        for (int count = 1; count <= 8; count++) {
+            long startMillis = simulator.getElapsedMillis();
+            failGeneration("topic late is missing", false, "late");
+            assertThat(getGeneration(1).active())
+                    .as("the failed writers are fenced at once")
+                    .isTrue();
+            assertThat(manager.describeFailures().containsKey(1)).isEqualTo(count >= 3);
+            while (!getGeneration(1).active() || listWorkers(1).isEmpty()) {
+                runHeartbeats(HEARTBEAT_MILLIS);
+            }
+            intervalSeconds.add((simulator.getElapsedMillis() - startMillis + 200) / 1000);
+        }
+
+        assertThat(intervalSeconds).containsExactly(1L, 1L, 2L, 4L, 8L, 16L, 32L, 32L);
+        assertThat(manager.describeFailures().get(1)).contains("8 times", "topic late is missing");
+        assertThat(catalog.isActive(2, 1)).as("no worker was excluded").isTrue();
+    }
+
+    @Test
+    void excludesAWorkerWhoseTasksFailTwice() {
+        failGeneration("the disk is full", false, null);
+        failGeneration("the disk is full", false, null);
+
+        assertThat(listWorkers(1)).containsOnly("b", "c");
+    }
+
+    @Override
+    public CompletableFuture<Preparation> prepareGeneration(
+            Catalog proposed, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
+        assertThat(getGeneration(dataflow.id()).active()).isFalse();
+        preparedIds.add(dataflow.id());
+        return positionsReadable.thenApply(
+                _ -> new Preparation(dataflow.generation().recovery(), null, _ -> List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteStorage(int dataflowId) {
+        deletedIds.add(dataflowId);
+        return CompletableFuture.allOf();
+    }
+
+    @Override
+    void onHeartbeats() {
+        catalog = catalog.apply(manager.pollChanges(catalog));
+    }
+
+    private static DataflowEntry createDataflow(int id) {
+        return new DataflowEntry(id, "t", 0, List.of(), Map.of(), id == 1, List.of(), null, null);
+    }
+
+    /** Lets worker "a" report a failure of the current generation of dataflow 1. */
+    private void failGeneration(String message, boolean permanent, String topic) {
+        failuresByWorker.put(
+                "a",
+                List.of(new NodeMessage.GenerationFailure(
+                        1, getGeneration(1).number(), message, permanent, List.of(), topic, List.of())));
+        runHeartbeats(1000);
+    }
+
+    private Generation getGeneration(int dataflowId) {
+        return catalog.dataflows().get(dataflowId).generation();
+    }
+
+    private List<String> listWorkers(int dataflowId) {
+        return getGeneration(dataflowId).tasks().stream()
+                .map(Generation.TaskSlot::workerId)
+                .toList();
+    }
+}

@@ -1,0 +1,123 @@
+package io.bullpen.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Generation;
+import io.bullpen.cluster.protocol.NodeMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembershipTest extends MembershipFixture {
+    private static final Generation.TaskSlot SLOT_OF_A = new Generation.TaskSlot("a", 1, "a", 0);
+
+    @Test
+    void awaitsAnUnknownWorkerOnlyAtTheStartOfATerm() {
+        assertThat(membership.isAwaited(SLOT_OF_A)).isTrue();
+        simulator.runFor(4000);
+        assertThat(membership.isAwaited(SLOT_OF_A)).isFalse();
+        assertThat(membership.isLost(SLOT_OF_A)).isTrue();
+    }
+
+    @Test
+    void losesAWorkerAfterTwoSecondsWithoutAHeartbeat() {
+        runHeartbeats(1000);
+        failuresByWorker.remove("a");
+        runHeartbeats(1800);
+        assertThat(membership.isLost(SLOT_OF_A)).isFalse();
+
+        runHeartbeats(300);
+        assertThat(membership.isLost(SLOT_OF_A)).isTrue();
+        assertThat(listUsableWorkers()).containsExactly("b", "c");
+    }
+
+    @Test
+    void doesNotCountAPauseOfTheLeaderAgainstWorkers() {
+        runHeartbeats(1000);
+        simulator.runFor(10_000);
+        assertThat(membership.hasLostAllWorkers()).isTrue();
+
+        membership.discountPause(10_000);
+        assertThat(listUsableWorkers()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void losesTheSlotsOfARestartedProcessAndWaitsForItToSettle() {
+        runHeartbeats(1000);
+        assertThat(membership.isSettled()).isTrue();
+        membership.onHeartbeat(createHeartbeat("a", 2, false, List.of()), 0, true);
+
+        assertThat(membership.isLost(SLOT_OF_A)).isTrue();
+        assertThat(membership.isSettled()).isFalse();
+    }
+
+    @Test
+    void keepsTheTasksOfADrainingWorkerButGivesItNoMore() {
+        runHeartbeats(1000);
+        membership.onHeartbeat(createHeartbeat("a", 1, true, List.of()), 0, true);
+
+        assertThat(membership.isLost(SLOT_OF_A)).isFalse();
+        assertThat(listUsableWorkers()).containsExactly("b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void losesAWorkerThatCannotReadTheCatalogOnlyWhileTheLeaderCan(boolean leaderConnected) {
+        for (int second = 0; second < 6; second++) {
+            membership.onHeartbeat(createHeartbeat("a", 1, false, List.of()), 7, leaderConnected);
+            simulator.runFor(1000);
+        }
+
+        assertThat(membership.isLost(SLOT_OF_A)).isEqualTo(leaderConnected);
+    }
+
+    @Test
+    void doublesTheExclusionFromTheSecondFailureAndForgetsOldOnes() {
+        runHeartbeats(1000);
+        assertThat(Stream.generate(this::measureExclusionMillis).limit(4)).containsExactly(0L, 4000L, 8000L, 16_000L);
+
+        runHeartbeats(31_000);
+        assertThat(measureExclusionMillis()).isZero();
+    }
+
+    @Test
+    void usesOneExcludedWorkerIfThereIsNoOther() {
+        runHeartbeats(1000);
+        for (String id : List.of("b", "a", "c")) {
+            membership.countLinkFailure(id);
+            runHeartbeats(100);
+        }
+
+        assertThat(listUsableWorkers()).containsExactly("b");
+    }
+
+    @Test
+    void attributesLinkFailuresToTheWorkerThatMostReportsName() {
+        var failure = new NodeMessage.GenerationFailure(1, 1, "the link failed", false, List.of("c"));
+        failuresByWorker.putAll(Map.of("a", List.of(failure), "b", List.of(failure)));
+        runHeartbeats(1000);
+
+        assertThat(membership.findMostInvolved(membership.findFailures(1, 1))).isEqualTo("c");
+        assertThat(membership.hasBrokenLink(membership.findFailures(1, 1))).isTrue();
+        assertThat(membership.findFailures(1, 2)).isEmpty();
+    }
+
+    private long measureExclusionMillis() {
+        runHeartbeats(1000);
+        membership.countFailure("a");
+        long startMillis = simulator.getElapsedMillis();
+        while (!listUsableWorkers().contains("a")) {
+            runHeartbeats(HEARTBEAT_MILLIS);
+        }
+        return simulator.getElapsedMillis() - startMillis;
+    }
+
+    private List<String> listUsableWorkers() {
+        return membership.listUsableSlots().stream()
+                .map(Generation.TaskSlot::workerId)
+                .toList();
+    }
+}

@@ -1,0 +1,46 @@
+package io.bullpen.pgwire;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.session.value.WireType;
+import io.bullpen.sql.InferredParameter;
+import io.bullpen.sql.SqlScript;
+
+/**
+ * A parameter of a prepared statement.
+ *
+ * @param type the type that is described, and that a binary value has
+ * @param textType the type as which a value in the text format is parsed
+ * @param sample a literal with which the statement is described before its values are known
+ */
+record BoundParameter(WireType type, WireType textType, String sample) {
+    /** The client's {@code declaredType} prevails, unless it is UNKNOWN. */
+    static BoundParameter of(WireType declaredType, InferredParameter inferred) {
+        String text = SqlScript.quoteString(inferred.sample());
+        return switch (declaredType) {
+            case UNKNOWN -> ofUndeclared(inferred, text);
+            case TEXT, VARCHAR, BPCHAR -> new BoundParameter(declaredType, declaredType, text);
+            // The sample of INT8 exceeds an INT, and would be out of range for an argument such as that of ROUND.
+            case INT8 ->
+                inferred.type().equals(SqlType.BIGINT)
+                        ? new BoundParameter(declaredType, declaredType, text)
+                        : ofType(declaredType);
+            default -> ofType(declaredType);
+        };
+    }
+
+    private static BoundParameter ofUndeclared(InferredParameter inferred, String sample) {
+        return switch (inferred.type().kind()) {
+            case TIMESTAMP -> {
+                WireType timestampType = inferred.zoned() ? WireType.TIMESTAMPTZ : WireType.TIMESTAMP;
+                yield ofType(inferred.type().isDate() ? WireType.DATE : timestampType);
+            }
+            case INTERVAL -> new BoundParameter(WireType.TEXT, WireType.TEXT, sample);
+            // Text stays a string literal, so that 1.5 can be compared with an integer column.
+            default -> new BoundParameter(WireType.ofColumn(inferred.type()), WireType.TEXT, sample);
+        };
+    }
+
+    private static BoundParameter ofType(WireType type) {
+        return new BoundParameter(type, type, ParameterLiterals.createSample(type));
+    }
+}
