@@ -314,3 +314,53 @@ Two single faults stand out:
 
 Between faults, while queries, sectors and the hot symbol changed, the four runs had a median latency of 186 to 355 ms,
 a p99 of 596 to 936 ms, and a maximum of 878 to 1,311 ms. The test checks latency for about 3 s after each recovery.
+
+## The audit after release 0.1.0
+
+A model that had written none of the engine reviewed the changes since 8f81eaf, which several authors had made at the same time. It read the
+archive, the arrival bounds, replacement, suspension and isolation, the commit repair, the broker's write-ahead log, eviction, masks and estimates,
+the shared exchange channels, and most of the new `OVER` and window code. It did not read the record formats, the SQL front end or the rings of `OVER`.
+
+### Promises and their checks
+
+| Promise | Checked under faults by |
+| --- | --- |
+| Guarantees 1 to 4, and no acknowledged statement is lost | Real processes and the simulation |
+| Output resumes without an operator, and takes at most 2 s between faults | Real processes; the simulation checks only the first half |
+| A deleted result topic fails one query; a statement delays no recovery; a quota causes no restart loop | Real processes and the simulation |
+| Waiting records outlive retention; a replay rejects the same fast clocks; a replaced or resumed query keeps its state; a drop leaves whole windows | The simulation alone |
+| State and output can exceed the memory | The simulation and the random queries; on real processes only `SmallHeapTest` |
+| A cluster of 0.1.0 continues exactly | `scripts/test-upgrade` and `UpgradeTest`, without faults |
+| A commit that Kafka has split is completed; a single broker loses no acknowledged record at a power loss | Not by this audit. The fault test has three brokers, and cannot cut their power |
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| **The fault tests had become blind to exceptions in operators.** Such an exception used to restart the dataflow forever. Now it suspends one query, and the reference ends that query at the same time, so the outputs agreed | Both checks now fail on it (7cd6428e), and the mutation `operator-exception` shows that the simulation does. 400 seeds passed, so nothing frequent had been hidden |
+| Two mutations no longer matched the sink | Repaired, and both are detected |
+| The verifier took a failed query's name from its topic, so with the option `'topic'` it missed an error record that was there | Fixed in 20ca617f, with a test |
+| The replay after an upgrade classifies records by the new rules. 8f81eaf rejects the zone `+0000`, so such a record can be both rejected and counted | **Not fixed.** It needs the old decoders in the engine and the reference, selected by offset. `docs/upgrading.md` gives steps that leave nothing to replay; they were not run |
+| `TruncationGuard` assumes that each leader epoch was stored before its records were used. 8f81eaf did not do that, so a leader change just before its stop can look like a truncation | Found by reading, not reproduced and **not fixed**. The same steps avoid it |
+
+### Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `SimulatedClient.dropQuery` gives a restored version the start points of its dataflow | Stricter than 8f81eaf, which did not verify dropped queries. Those that join a table, or whose topic had a fault, are still omitted |
+| `SourceGapTest` continues its feed during `CREATE QUERY` | As strict: the same assertions, and one more |
+| `QuotaInjector` allows 80% of the measured rate instead of a guess that was 46% | **Looser**, and changed after a failure. Accepted, because 80% is the reported case and the test still failed until the reader was fixed |
+| `KeySampleTest`, `BatchEncoderTest`, `JdbcClientTest` | Stricter |
+| `KeySplitChooserTest` expects more split keys on 200 tasks than on 16, instead of over 50; and no split of 2% on 2 tasks, instead of 8% on 4 | Looser. It follows a new cost model, and no result depends on it |
+| `BrokerFailureTest` lost the refusal of transaction version 1, and the epoch overflow | That version is now supported. `TransactionSafetyTest` covers the last epochs, and runs by default |
+| `Scenario` has three more faults and new statements | A seed draws another run than before. No limit changed |
+
+One case of each of these fixes was run against the jars of 8f81eaf, and failed there. The authors had run those of the other fixes.
+
+| Case | 8f81eaf gives |
+| --- | --- |
+| `{"p":10.5,"P":3}` | 3 for column `p` |
+| Avro milliseconds in a `TIMESTAMP(6)` column with `'timestamp-unit' = 'ms'`; the option `'avro-schema'` | A time in 1970; an unknown option |
+| `SET TIME ZONE 'America/New_York'` | Success |
+| A new topic on three brokers whose default is one replica | One replica |
+| `sendsNoRowToDroppedUser`, unchanged | No error after `DROP USER` |
