@@ -213,7 +213,7 @@ final class SlicePlanner {
                     }
                 }
                 case PhysicalOperator.PaneAggregate pane
-                when shouldReturnSplitKeys(node, rows) -> {
+                when !pane.combining() && shouldReturnSplitKeys(node, rows) -> {
                     Routing owner = new GroupKeys(pane.keys()).translateRouting(Objects.requireNonNull(rows.owner()));
                     addUnchanged(node.withOperator(pane.withOwner(owner)));
                 }
@@ -235,7 +235,8 @@ final class SlicePlanner {
 
     /**
      * A pane that returns its split keys spares its merges an exchange of all keys. That delays any other exchange of its
-     * output by a stage, which is acceptable only where boundaries need that stage too.
+     * output by a stage, which is acceptable only where boundaries need that stage too. A combining pane cannot do it,
+     * because a batch of partial aggregates mixes split keys with others.
      */
     private boolean shouldReturnSplitKeys(PhysicalNode pane, SlicedRows rows) {
         return rows.acceptsOver()

@@ -14,6 +14,7 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.planner.Planner;
 import io.bullpen.runtime.Step;
+import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -27,12 +28,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every stage ends with a round of messages that waits for the slowest task, so the count determines latency. */
 class StageCountTest {
+    private static final List<KeySplit> SPLITS = List.of(new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5))));
+
     @ParameterizedTest
     @CsvSource({"SELECT, false, 3", "SELECT, true, 4", "TUMBLE, false, 3", "TUMBLE, true, 3"})
     void addsOneStageOnlyForSplitFrames(String queryKeyword, boolean split, int expectedCount) throws IOException {
         TaskGraph graph = OperatorGraph.create(buildPlan(queryKeyword, split), createReferenceRows(), 0, 4);
 
         assertThat(graph.getStageCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void splitsKeysBeforeAPaneThatIsDerivedFromAFinerOne() throws IOException {
+        Workload workload =
+                new TradeWorkloads(new Random(0)).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 1);
+        List<StandingQuery> queries = new ArrayList<>();
+        for (String clauses :
+                List.of("WHERE quantity > 100 GROUP BY symbol", "GROUP BY symbol, quantity", "GROUP BY symbol")) {
+            SqlText sql = SqlText.of("""
+                    SELECT symbol, MAX(price) AS high
+                    FROM TABLE(TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND))
+                    %s, window_start, window_end""".formatted(clauses));
+            LogicalPlan plan = QueryTranslator.translateQuery(sql, List.of(workload.stream()));
+            Strategy strategy = queries.isEmpty() ? Strategy.KEY : Strategy.TWO_PHASE;
+            queries.add(new StandingQuery(queries.size(), "q" + queries.size(), plan, 0, strategy, DataFormat.AVRO, 1));
+        }
+        PhysicalPlan plan = Planner.buildPlan(workload.stream(), queries, PlanChoices.NONE.withKeySplits(SPLITS));
+
+        assertThat(OperatorGraph.create(plan, Map.of(), 0, 4).getStageCount()).isEqualTo(3);
     }
 
     @Test
@@ -96,8 +119,7 @@ class StageCountTest {
                 queries.add(new StandingQuery(queries.size(), name, plan, 0, strategy, DataFormat.AVRO, 1));
             }
         });
-        List<KeySplit> splits =
-                split ? List.of(new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5)))) : List.of();
+        List<KeySplit> splits = split ? SPLITS : List.of();
         return Planner.buildPlan(workload.stream(), queries, PlanChoices.NONE.withKeySplits(splits));
     }
 }
