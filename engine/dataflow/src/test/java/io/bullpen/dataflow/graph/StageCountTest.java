@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every stage ends with a round of messages that waits for the slowest task, so the count determines latency. */
 class StageCountTest {
-    private static final List<KeySplit> SPLITS = List.of(new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5))));
+    private static final List<KeySplit> SPLITS =
+            List.of(new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5))));
 
     @ParameterizedTest
     @CsvSource({"SELECT, false, 3", "SELECT, true, 4", "TUMBLE, false, 3", "TUMBLE, true, 3"})
