@@ -82,6 +82,7 @@ public final class StorageCollector {
                             unusedIds.removeIf(id -> usedIds.contains(id) || id >= catalog.nextId());
                             // A query may have been suspended during the read.
                             unusedIds.removeAll(listUsedIds(writer.getCatalog()));
+                            unusedIds.removeIf(this::canBeSuspendedAgain);
                             return deleteStorage(snapshot, unusedIds);
                         },
                         term);
@@ -107,6 +108,14 @@ public final class StorageCollector {
             }
         }
         return usedIds;
+    }
+
+    /** A suspension creates its topic before the catalog records it, so a deletion could fall between the two. */
+    private boolean canBeSuspendedAgain(int queryId) {
+        Catalog catalog = writer.getCatalog();
+        QueryEntry entry = catalog.queries().get(queryId);
+        DataflowEntry dataflow = entry == null ? null : catalog.dataflows().get(entry.dataflowId());
+        return entry != null && dataflow != null && !entry.isFinishedAt(status.get().findCheckpoint(dataflow).timeNanos());
     }
 
     /** The keys of the position topic show what an earlier leader has left, so they are deleted last. */
