@@ -1,5 +1,6 @@
 package io.bullpen.reference.verification;
 
+import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
@@ -50,18 +51,20 @@ record FailureIntervals(Catalog catalog) {
                         entry.query().name().equals(name) && entry.topic().equals(topic));
     }
 
-    /** Returns true if versions with one plan have the output throughout the interval of {@code failure}. */
+    /** Returns true if versions with one plan and equal state have the output throughout the interval of {@code failure}. */
     private static boolean isRepeated(QueryFailure failure, QueryVersions query) {
         Set<LogicalPlan> plans = new HashSet<>();
+        Set<Long> historyStarts = new HashSet<>();
         long coveredNanos = failure.startNanos();
         for (QueryEntry entry : query.entries()) {
             if (entry.endNanos() >= failure.startNanos() && coveredNanos < failure.computeEndNanos()) {
                 plans.add(entry.query().plan());
+                historyStarts.add(CutTimes.findReplayStart(entry.query().plan(), entry.query().startNanos(), failure.startNanos()));
                 if (entry.outputStartNanos() <= coveredNanos) {
                     coveredNanos = Math.max(coveredNanos, entry.endNanos());
                 }
             }
         }
-        return plans.size() <= 1 && coveredNanos >= failure.computeEndNanos();
+        return plans.size() <= 1 && historyStarts.size() <= 1 && coveredNanos >= failure.computeEndNanos();
     }
 }
