@@ -167,9 +167,14 @@ public final class SimulatedLog {
         getPartitions(topic).forEach(SimulatedPartition::startEpoch);
     }
 
+    /** Sets the retention that clients see for {@code topic}, and removes no record. */
+    public void declareRetention(String topic, long retentionMillis) {
+        retentionMillisByTopic.put(topic, retentionMillis);
+    }
+
     /** From now on, removes the records of {@code topic} once they have been readable for {@code retentionMillis}. */
     public void setRetention(String topic, long retentionMillis) {
-        retentionMillisByTopic.put(topic, retentionMillis);
+        declareRetention(topic, retentionMillis);
         for (SimulatedPartition partition : getPartitions(topic)) {
             int offset = partition.getLastStableOffset();
             simulator.schedule(retentionMillis, () -> partition.deleteRecords(offset));

@@ -1,5 +1,10 @@
 package io.bullpen.faults.simulation;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
@@ -41,6 +46,9 @@ public final class Scenario {
     private final CatalogMaintenance maintenance;
     private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
     private final boolean beginsWithStall;
+
+    /** The catalog forgets the bounds of expired records, which the reference still reads here. */
+    private final Set<ArrivalBound> arrivalBounds = new LinkedHashSet<>();
 
     /**
      * What successful runs did. Equal seeds give equal summaries.
@@ -151,6 +159,10 @@ public final class Scenario {
 
     /** Stops one partition or the whole feed until retention has removed every source record, then injects faults. */
     private void expireWaitingRecords() {
+        if (beginsWithStall) {
+            // A query can still be catching up on that backlog, which is archived only if the retention is known.
+            cluster.getLog().declareRetention(SimulatedFeed.TOPIC, RETENTION_MILLIS);
+        }
         if (random.nextBoolean()) {
             feed.pausePartition(DURATION_MILLIS);
             feed.scheduleRecords(100, DURATION_MILLIS);
@@ -174,6 +186,7 @@ public final class Scenario {
 
     private void inspectCatalog(Catalog catalog) {
         topicFaults.checkFailureCauses(catalog);
+        catalog.streams().values().forEach(stream -> arrivalBounds.addAll(stream.arrivalBounds()));
         Arrays.stream(Feature.values())
                 .filter(feature -> feature.occursIn(catalog, cluster.getLog()))
                 .forEach(feature -> reachedFeatures.put(feature, 1L));
@@ -275,7 +288,7 @@ public final class Scenario {
             // A worker that was still draining when the faults ended exits later.
             cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
-            Catalog catalog = readCatalog();
+            Catalog catalog = restoreExpiredBounds(readCatalog());
             VerificationReport report = OutputVerifier.verifyRecords(
                     new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
                     topicFaults.omitUnrecordedLosses(catalog, client.restoreDroppedQueries(catalog)),
@@ -289,6 +302,16 @@ public final class Scenario {
                 throw new AssertionError(report.differences().getFirst());
             }
         }
+    }
+
+    private Catalog restoreExpiredBounds(Catalog catalog) {
+        inspectCatalog(catalog);
+        List<OffsetRange> retained = cluster.getLog().listOffsets(SimulatedFeed.TOPIC);
+        // An extended bound replaces the earlier one with its first offset.
+        List<ArrivalBound> expired = arrivalBounds.stream()
+                .filter(bound -> bound.offsets().start() < retained.get(bound.partition()).start())
+                .toList();
+        return catalog.apply(List.of(new CatalogChange.AddArrivalBounds(catalog.streams().firstKey(), expired)));
     }
 
     private void checkRecordCounts() {
