@@ -170,6 +170,11 @@ public record Catalog(
         return Optional.empty();
     }
 
+    /** Returns {@link QueryFailure#computeEarliestSharingNanos} for the query that writes {@code topic}. */
+    public long findEarliestSharingNanos(String topic) {
+        return findFailure(topic).map(QueryFailure::computeEarliestSharingNanos).orElse(Long.MIN_VALUE);
+    }
+
     public PlanEntry getPlan(int dataflowId) {
         return plans.getOrDefault(dataflowId, PlanEntry.createInitial(dataflowId));
     }

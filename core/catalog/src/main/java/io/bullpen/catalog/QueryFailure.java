@@ -41,9 +41,33 @@ public record QueryFailure(
     }
 
     /** Returns the positions that no step may span. */
-    public List<Position> listBoundaries() {
+    List<Position> listBoundaries() {
         return Stream.concat(Stream.of(Position.atTime(startNanos)), positions.stream())
                 .toList();
+    }
+
+    /**
+     * Returns the boundaries within the output of {@code version}. If that needs whole timestamps and a
+     * position is inside one, it has another plan than the failed version, and writes all of its rows of that time.
+     */
+    public List<Position> listBoundaries(QueryEntry version) {
+        boolean wholeTimestamps = version.query().plan().getTimeRequirements().requiresWholeTimestamps();
+        return listBoundaries().stream()
+                .filter(position ->
+                        version.outputStartNanos() <= position.timeNanos() && position.timeNanos() < version.endNanos())
+                .map(position -> wholeTimestamps ? Position.atTime(position.timeNanos()) : position)
+                .toList();
+    }
+
+    /**
+     * Returns a time above the positions that are inside a timestamp. Steps must divide that timestamp again, so the query
+     * shares no dataflow with a RANGE frame below this time.
+     */
+    public long computeEarliestSharingNanos() {
+        return positions.stream()
+                .filter(position -> position.roundUpToTime() > position.timeNanos())
+                .mapToLong(Position::roundUpToTime)
+                .reduce(Long.MIN_VALUE, Math::max);
     }
 
     /** Returns a time above all committed output. */

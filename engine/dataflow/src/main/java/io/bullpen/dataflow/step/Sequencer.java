@@ -110,7 +110,7 @@ public final class Sequencer {
         stop = Position.atTime(catalog.findStopNanos(dataflow.id()));
         catalog.listQueries(dataflow.id())
                 .forEach(entry -> catalog.findFailure(entry.topic())
-                        .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries())));
+                        .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries(entry))));
         cutTimes = catalog.listCutTimes(dataflow.id());
         suspensionTimes = catalog.listQueries(dataflow.id()).stream()
                 .filter(entry -> entry.transfer().savedAtEnd())

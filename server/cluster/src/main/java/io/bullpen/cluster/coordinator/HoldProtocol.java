@@ -8,6 +8,7 @@ import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -36,7 +37,7 @@ final class HoldProtocol {
     private final @Nullable Consumer<NodeMessage.HoldReply> replyListener;
     private final Map<TaskId, String> awaitedAddresses = new LinkedHashMap<>();
     private final CompletableFuture<OptionalLong> result = new CompletableFuture<>();
-    private long earliestCutNanos = Long.MIN_VALUE;
+    private long earliestCutNanos;
 
     /**
      * Requires {@link #canHold}.
@@ -56,6 +57,10 @@ final class HoldProtocol {
         catalogVersion = catalog.version();
         includeReaders = hold instanceof ClusterControl.Hold.Readers;
         replyListener = hold instanceof ClusterControl.Hold.Readers readers ? readers.replyListener() : null;
+        earliestCutNanos = listDataflows(catalog, hold).stream()
+                .flatMap(dataflow -> catalog.listQueries(dataflow.id()).stream())
+                .mapToLong(entry -> catalog.findEarliestSharingNanos(entry.topic()))
+                .reduce(Long.MIN_VALUE, Math::max);
         listGenerations(catalog, hold).forEach((dataflowId, generation) -> {
             // During a replay the sequencer is behind output that is already committed.
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(dataflowId));
@@ -117,16 +122,21 @@ final class HoldProtocol {
 
     private static SortedMap<Integer, Generation> listGenerations(Catalog catalog, ClusterControl.Hold hold) {
         SortedMap<Integer, Generation> generations = new TreeMap<>();
-        for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            boolean selected = switch (hold) {
-                case ClusterControl.Hold.Nothing _ -> false;
-                case ClusterControl.Hold.Steps steps -> steps.selector().test(dataflow);
-                case ClusterControl.Hold.Readers readers -> readers.table().equals(dataflow.table());
-            };
-            if (selected && dataflow.generation() != null) {
+        for (DataflowEntry dataflow : listDataflows(catalog, hold)) {
+            if (dataflow.generation() != null) {
                 generations.put(dataflow.id(), dataflow.generation());
             }
         }
         return generations;
+    }
+
+    private static List<DataflowEntry> listDataflows(Catalog catalog, ClusterControl.Hold hold) {
+        return catalog.dataflows().values().stream()
+                .filter(dataflow -> switch (hold) {
+                    case ClusterControl.Hold.Nothing _ -> false;
+                    case ClusterControl.Hold.Steps steps -> steps.selector().test(dataflow);
+                    case ClusterControl.Hold.Readers readers -> readers.table().equals(dataflow.table());
+                })
+                .toList();
     }
 }

@@ -115,7 +115,9 @@ public final class StorageCollector {
         Catalog catalog = writer.getCatalog();
         QueryEntry entry = catalog.queries().get(queryId);
         DataflowEntry dataflow = entry == null ? null : catalog.dataflows().get(entry.dataflowId());
-        return entry != null && dataflow != null && !entry.isFinishedAt(status.get().findCheckpoint(dataflow).timeNanos());
+        return entry != null
+                && dataflow != null
+                && !entry.isFinishedAt(status.get().findCheckpoint(dataflow).timeNanos());
     }
 
     /** The keys of the position topic show what an earlier leader has left, so they are deleted last. */

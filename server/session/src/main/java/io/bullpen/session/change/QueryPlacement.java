@@ -107,6 +107,9 @@ final class QueryPlacement {
             if (dataflow.error() == null
                     && eligible.test(dataflow)
                     && dataflow.startNanos() <= startNanos
+                    && versions.stream()
+                            .allMatch(version ->
+                                    context.catalog().findEarliestSharingNanos(version.topic()) <= startNanos)
                     && context.control().getStatus().findCommittedNanos(dataflow) <= startNanos) {
                 attempt = continueUnlessRecorded(attempt, () -> tryJoinAt(dataflow, startNanos));
             }

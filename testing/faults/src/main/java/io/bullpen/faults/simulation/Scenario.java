@@ -1,17 +1,15 @@
 package io.bullpen.faults.simulation;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
@@ -24,8 +22,10 @@ import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -309,9 +309,11 @@ public final class Scenario {
         List<OffsetRange> retained = cluster.getLog().listOffsets(SimulatedFeed.TOPIC);
         // An extended bound replaces the earlier one with its first offset.
         List<ArrivalBound> expired = arrivalBounds.stream()
-                .filter(bound -> bound.offsets().start() < retained.get(bound.partition()).start())
+                .filter(bound -> bound.offsets().start()
+                        < retained.get(bound.partition()).start())
                 .toList();
-        return catalog.apply(List.of(new CatalogChange.AddArrivalBounds(catalog.streams().firstKey(), expired)));
+        return catalog.apply(
+                List.of(new CatalogChange.AddArrivalBounds(catalog.streams().firstKey(), expired)));
     }
 
     private void checkRecordCounts() {

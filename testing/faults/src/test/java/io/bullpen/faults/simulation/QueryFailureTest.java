@@ -9,12 +9,19 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
+import io.bullpen.session.value.ValueText;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class QueryFailureTest extends ClusterFixture {
     private static final String TOPIC = "bullpen.results.sums";
+
+    /** A step of this heap has at most 4,096 rows per reader. */
+    QueryFailureTest() {
+        super(1 << 24);
+    }
 
     @BeforeEach
     void startTwoQueries() {
@@ -59,6 +66,30 @@ class QueryFailureTest extends ClusterFixture {
         // The rows of each of the two keys alternate between a result and an error.
         int difference = countRecords("chosen") - countRecords("bullpen.errors");
         assertThat(difference).isBetween(0, 2);
+    }
+
+    @Test
+    void dividesNoPeersOfAnotherQueryAtAPositionInsideATimestamp() {
+        int earlierCount = countRecords(TOPIC);
+        IntStream.range(0, 30_000).forEach(_ -> appendEvent(0, 0));
+        simulator.runFor(300);
+        appendEvent(0, 0);
+        appendEvent(1, 0);
+        assertThat(simulator.runUntil(() -> countRecords(TOPIC) > earlierCount + 100, 5000))
+                .isTrue();
+        log.setWritable(TOPIC, false);
+        assertFailsAlone("sums", "denies writes");
+        QueryFailure failure = getCatalog().failures().getFirst();
+        assertThat(failure.positions()).anyMatch(position -> position.roundUpToTime() > position.timeNanos());
+
+        log.setWritable(TOPIC, true);
+        execute("ALTER QUERY sums RESUME");
+        execute("""
+                CREATE QUERY peers WITH ('start' = '%s') AS
+                SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time) AS total FROM events""".formatted(ValueText.formatTimestamp(failure.startNanos())));
+        runFeed(10_000);
+        assertOutputEqualsReference();
+        assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
     }
 
     @Test

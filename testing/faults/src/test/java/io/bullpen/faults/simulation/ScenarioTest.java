@@ -32,7 +32,8 @@ class ScenarioTest {
     /** In this seed, a query is suspended, resumed in its operators, and suspended again before a checkpoint. */
     @Test
     void keepsTheStateTopicOfARepeatedSuspension() {
-        assertThat(Scenario.runSeed(9_301_134, spillDirectory).seedCounts()).containsKeys(Feature.SUSPENSION, Feature.STATE_TAKEOVER);
+        assertThat(Scenario.runSeed(9_301_134, spillDirectory).seedCounts())
+                .containsKeys(Feature.SUSPENSION, Feature.STATE_TAKEOVER);
     }
 
     @ParameterizedTest

@@ -1,7 +1,7 @@
 package io.bullpen.reference.verification;
 
-import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -59,7 +59,8 @@ record FailureIntervals(Catalog catalog) {
         for (QueryEntry entry : query.entries()) {
             if (entry.endNanos() >= failure.startNanos() && coveredNanos < failure.computeEndNanos()) {
                 plans.add(entry.query().plan());
-                historyStarts.add(CutTimes.findReplayStart(entry.query().plan(), entry.query().startNanos(), failure.startNanos()));
+                historyStarts.add(CutTimes.findReplayStart(
+                        entry.query().plan(), entry.query().startNanos(), failure.startNanos()));
                 if (entry.outputStartNanos() <= coveredNanos) {
                     coveredNanos = Math.max(coveredNanos, entry.endNanos());
                 }
