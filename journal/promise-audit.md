@@ -364,3 +364,54 @@ One case of each of these fixes was run against the jars of 8f81eaf, and failed 
 | `SET TIME ZONE 'America/New_York'` | Success |
 | A new topic on three brokers whose default is one replica | One replica |
 | `sendsNoRowToDroppedUser`, unchanged | No error after `DROP USER` |
+
+The lead's later change to `StatusTest`, which accepts an outage of 9 or 10 s, is correct: the age counts from the last lease renewal.
+
+### Runs at a63d8e68
+
+One 32-core machine ran four sets of 8 cores for 13 minutes, which took 7.2 core-hours. `docs/guarantees.md` has the figures.
+
+| Run | Outcome |
+| --- | --- |
+| Real processes, seeds 51801 to 51803: each of the 34 faults other than quotas | All guarantees held, for 70,885,454 rows |
+| Seed 51805, seven faults on Kafka 3.9.1 | All guarantees held |
+| Seed 51804, the three quotas | **Failed** at the fetch quota, so it did not reach the request quota |
+| Seed 51806, write and request quotas | All guarantees held. The request quota had failed on a loaded machine |
+| `scripts/test-upgrade` with `standard.sql` | 805,148 rows continued with 1,397,117, all equal to the reference |
+| Simulation: 2,000 seeds each from 9100000 and 9300000, 1,000 from 9200000 and 3,000 from 9400000 | **10 failed** |
+| Random queries: 650 seeds of 400 rows, 150 of them also against DuckDB; 120 of 5,000 rows; 7 of 30,000 | No differing row, but **11 failed** |
+
+The faults of the first three runs, in order:
+
+```
+51801  terminate-broker,isolate-leader,fill-broker-disk,erase-worker,isolate-broker,kill-coordinators,kill-cluster,
+       cut-leader-from-workers,pause-broker,pause-worker,replace-worker,cut-broker-from-brokers
+51802  terminate-leader,pause-leader,kill-worker-then-broker,idle-partition,cut-worker-from-worker,slow-worker,
+       cut-broker-then-kill-worker,pause-worker-then-drop-query,isolate-worker,erase-broker,delete-result-topic,
+       kill-worker-then-worker,kill-worker
+51803  kill-leader,kill-worker-then-leader,kill-broker,one-way-worker-to-worker,flapping-worker,cut-worker-from-brokers,
+       terminate-worker,add-partitions,one-way-worker-to-coordinators
+```
+
+### Failures
+
+The review had read the code of all three faults of the engine, and missed them. The rarest appeared in one seed of 4,000, and CI runs 150.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 9300695, 9402034 | **Wrong answer.** A query failed with output up to the middle of a timestamp. The dataflow that resumed it ended a step there, and another query's `RANGE` frame lacked its later peers. A directed test got 1,948 instead of 30,020 | No query joins or merges with such a dataflow below that timestamp. Rounding the position instead would repeat or lose rows of the resumed query |
+| 9300713, 9301134 | **Endless restarts.** A query was suspended, resumed in its operators and suspended again. The collector deleted the state topic of the first suspension just after the second had created it | The collector waits until a checkpoint has passed that version. Its test is a seed, which a later change can make miss the race |
+| Random queries 910092, 910122, 920472, 920494 | **A valid query failed** when a key was split and its window was derived from the panes of a finer one. The sliced half of the pane read source columns | Such a pane no longer returns split keys, so its merge gets an exchange |
+| 9300049 | The verifier assumed that an equal plan repeats a failed query's rows, also after `'state' = 'empty'` | It also compares the start of their history |
+| 9100129, 9301183, 9402123 | The scenario deleted the backlog of a query that was still catching up, from a topic without a retention. The query failed with the documented error | Seeds with a long stall declare the 40 s that they apply. The others still do not, so they test the archive's other two rules alone |
+| 9300204, 9301978 | A mark removed the arrival bounds of expired records, which only the scenario's reference can still read | The scenario restores those bounds |
+| Seven random queries | The generator wrote a negative literal start of `SUBSTRING`, which is now refused | It wraps the start in `COALESCE` |
+
+The auditor wrote these fixes. All 21 seeds pass with them. The runs on real processes were not repeated afterwards.
+
+**The fetch quota is not fixed.** After 3.5 minutes, the output had not passed the first 35 s of the quota, although one partition had been read for at least 75 s.
+A catch-up dataflow shared the quota, and each broker has a third of it while one partition has half of the trades. The first guess was the archive, which
+copies every partition once output stalls. A build that did not copy while readers advanced through a backlog failed seed 51804 in the same way, and its
+simulated test still found an archive. So that trial neither confirms nor excludes the guess, and it was discarded. The next step is to measure the bytes of each reader.
+
+A deleted result topic stalled all other queries for 7.3 and 7.8 s, of which 5 s pass until the client believes the deletion.
