@@ -70,7 +70,7 @@ faults at the full rate. `bullpen bench` could not survive the loss of the leadi
 SQL connection. Connecting through the standby would not help, since a standby only proxies the socket. The client now reconnects.
 The script sends the signals itself, so `bench` needed no new options.
 
-All runs used the engine of e304249. [Performance](../docs/performance.md#many-worker-processes-with-faults) has the latency after each fault.
+All runs used the engine of e304249. [The measurements](first-release-measurements.md#many-worker-processes-with-faults) has the latency after each fault.
 
 | run | workers | result |
 | --- | --- | --- |
