@@ -409,6 +409,10 @@ The review had read the code of all three faults of the engine, and missed them.
 
 The auditor wrote these fixes. All 21 seeds pass with them. The runs on real processes were not repeated afterwards.
 
+Of 3,000 further seeds from 9500000 at f3cdb23e, **seed 9500282 fails**, with a missing rejected record. The scenario restores a query that was dropped before
+its first step, so the verifier expects side outputs from that query's first offset, although its dataflow was removed early. With the stored
+catalog there is no difference. The scenario is not corrected yet.
+
 **The fetch quota is not fixed.** After 3.5 minutes, the output had not passed the first 35 s of the quota, although one partition had been read for at least 75 s.
 A catch-up dataflow shared the quota, and each broker has a third of it while one partition has half of the trades. The first guess was the archive, which
 copies every partition once output stalls. A build that did not copy while readers advanced through a backlog failed seed 51804 in the same way, and its
