@@ -70,6 +70,7 @@ def produce_trades(first_id, end_id, *added_fields):
         trade = {"id": trade_id, "price": decimal.Decimal("12.50"), "ts": time, **dict.fromkeys(added_fields, "XNYS")}
         message = trade_type(**trade)
         batch = {"data": [{"price": price, "ts": time.timestamp()} for price in ("12.5", "13")]}
+        batch["sent"] = time.strftime("%Y-%m-%dT%H:%M:%S%z")
         producer.produce("avro", serialize_avro(trade, SerializationContext("avro", MessageField.VALUE)))
         producer.produce("protobuf", serialize_protobuf(message, SerializationContext("protobuf", MessageField.VALUE)))
         producer.produce("plain", message.SerializeToString())

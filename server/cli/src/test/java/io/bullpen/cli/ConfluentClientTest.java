@@ -57,11 +57,12 @@ class ConfluentClientTest {
                 CREATE TABLE plain (WATERMARK FOR ts AS ts) WITH ('topic' = 'plain', 'format' = 'protobuf',
                   'protobuf-descriptor-file' = '%s/feed.desc', 'protobuf-message' = 'Trade');
                 CREATE TABLE nested (data ARRAY<ROW<price DECIMAL(9, 2), ts TIMESTAMP(3)>>, k VARCHAR METADATA FROM 'key',
+                  sent TIMESTAMP(0), second_price DECIMAL(9, 2) PATH '$.data[1].price',
                   id AS TRY_CAST(k AS INT), venue VARCHAR METADATA FROM 'headers.venue', WATERMARK FOR data.ts AS data.ts)
                 WITH ('topic' = 'nested', 'format' = 'json');
                 CREATE QUERY totals WITH ('start' = 'earliest') AS SELECT id, SUM(price) OVER (ORDER BY ts) AS total FROM avro;
                 CREATE QUERY copies WITH ('start' = 'earliest') AS SELECT * FROM plain;
-                CREATE QUERY elements WITH ('start' = 'earliest') AS SELECT id, venue, d.* FROM nested, UNNEST(data) d;
+                CREATE QUERY elements WITH ('start' = 'earliest') AS SELECT id, venue, d.*, sent, second_price FROM nested, UNNEST(data) d;
                 """.formatted(cluster.directory()));
         assertThat(awaitRow("totals", 98)).startsWith("98|1237.50|");
 
@@ -85,7 +86,8 @@ class ConfluentClientTest {
         assertThat(awaitRow("protobuf_venues", 99)).startsWith("99||2025-02-19 00:00:24.75|2025-02-19|12.5|");
         assertThat(awaitRow("totals", 298)).startsWith("298|3737.50|");
         assertThat(awaitRow("copies", 298)).startsWith("298|12.5|2025-02-19 00:01:14.5|");
-        assertThat(awaitRow("elements", 298)).startsWith("298|XNYS|12.50|2025-02-19 00:01:14.5|");
+        assertThat(awaitRow("elements", 298))
+                .startsWith("298|XNYS|12.50|2025-02-19 00:01:14.5|2025-02-19 00:01:14|13.00|");
         assertThat(cluster.runCommand("verify")).contains("5 queries (0 without rows)", "equals the reference");
     }
 
