@@ -419,3 +419,9 @@ copies every partition once output stalls. A build that did not copy while reade
 simulated test still found an archive. So that trial neither confirms nor excludes the guess, and it was discarded. The next step is to measure the bytes of each reader.
 
 A deleted result topic stalled all other queries for 7.3 and 7.8 s, of which 5 s pass until the client believes the deletion.
+
+### After the last fixes
+
+One real-process run at ff3458e2 (seed 87867, `standard.sql` at 5,000 trades/s, seven kills and pauses) kept guarantees 1 to 4 for 4,368,125
+rows. Its latency between faults was at most 771 ms. A model that did not write the scenario change 4322b824 accepted it: Kafka removes no
+record from a topic without a retention. It leaves deletion by size during a backlog untested.
