@@ -6,17 +6,15 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Step;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Holds copies of the batches of each step, which a later stage emits. The step credits bound its length. */
 final class StepQueue implements Operator {
-    private static final int[] ALL_ROWS =
-            IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
     private final InputBinder input;
     private final BatchConsumer downstream;
@@ -48,7 +46,7 @@ final class StepQueue implements Operator {
                         .toList()
                 : freeColumns.pop();
         for (int i = 0; i < columns.size(); i++) {
-            columns.get(i).gather(readers.get(i).read(), ALL_ROWS, rowCount);
+            columns.get(i).gather(readers.get(i).read(), RowMask.listAllRows(), rowCount);
         }
         openStep.add(new Batch(columns, rowCount));
     }
