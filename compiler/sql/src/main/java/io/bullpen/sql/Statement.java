@@ -62,7 +62,8 @@ public sealed interface Statement {
     /** Changes some of the options of a stream, and keeps the others. */
     record SetTableOptions(String table, Map<String, String> options) implements Statement {
         /** The options that can change after {@code CREATE TABLE}. */
-        public static final List<String> NAMES = List.of("idle-timeout", "checkpoint-interval");
+        public static final List<String> NAMES =
+                List.of("idle-timeout", "checkpoint-interval", "parallelism", "replicas");
     }
 
     /** Refreshes the statistics of {@code table}, or of every stream if it is null. */

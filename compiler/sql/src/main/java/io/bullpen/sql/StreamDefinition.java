@@ -36,6 +36,8 @@ public final class StreamDefinition {
                             "partitioner",
                             "idle-timeout",
                             "checkpoint-interval",
+                            "parallelism",
+                            "replicas",
                             "max-future-skew",
                             "timestamp-unit",
                             StreamTable.PROPERTY_PREFIX + "*"),
@@ -67,7 +69,7 @@ public final class StreamDefinition {
         }
         ClientProperties.validateOptions(options);
         options.findValue("connector", text -> text.equalsIgnoreCase("kafka") ? text : null, "'kafka'");
-        validateTiming(options);
+        validateAlterableOptions(options);
         String topic = options.findTopic();
         DataFormat format = options.findFormat();
         if (topic == null || format == null) {
@@ -126,17 +128,27 @@ public final class StreamDefinition {
     /** Reads the clause of {@code ALTER TABLE ... SET}. */
     static Map<String, String> readChangedOptions(TokenCursor cursor) {
         OptionList options = OptionList.readSetClause(cursor, Statement.SetTableOptions.NAMES);
-        validateTiming(options);
+        validateAlterableOptions(options);
         return options.toMap();
     }
 
-    private static void validateTiming(OptionList options) {
+    private static void validateAlterableOptions(OptionList options) {
         if (!options.hasValue("idle-timeout", "off")) {
             options.findValue(
                     "idle-timeout", Intervals::tryParsePositiveDuration, "'off' or a positive duration such as '30 s'");
         }
         options.findValue(
                 "checkpoint-interval", Intervals::tryParsePositiveDuration, "a positive duration such as '5 s'");
+        for (String name : List.of("parallelism", "replicas")) {
+            if (!options.hasValue(name, "auto")) {
+                options.findValue(name, StreamDefinition::tryParseCount, "'auto' or an integer from 1 to 9999");
+            }
+        }
+    }
+
+    /** Returns the value of {@code 'parallelism'} or {@code 'replicas'}, or null if {@code text} is no valid number. */
+    public static @Nullable Integer tryParseCount(String text) {
+        return text.matches("[1-9][0-9]{0,3}") ? Integer.valueOf(text) : null;
     }
 
     private int getTimeColumnIndex(TableColumns columns) {

@@ -179,6 +179,11 @@ public record Catalog(
         return plans.getOrDefault(dataflowId, PlanEntry.createInitial(dataflowId));
     }
 
+    /** Returns the number of tasks that each copy of {@code dataflow} should have, if there are that many threads. */
+    public int getTaskDemand(DataflowEntry dataflow) {
+        return Objects.requireNonNullElse(getStream(dataflow.table()).timing().parallelism(), Integer.MAX_VALUE);
+    }
+
     /** Returns the stream called {@code name}, which must exist. */
     public StreamEntry getStream(String name) {
         return Objects.requireNonNull(streams.get(name), name);

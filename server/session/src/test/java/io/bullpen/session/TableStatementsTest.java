@@ -105,7 +105,28 @@ class TableStatementsTest extends SessionFixture {
 
         assertThat(control.catalog.getStream("trades").timing())
                 .isEqualTo(new StreamTiming(
-                        Map.of("idle-timeout", "off", "checkpoint-interval", "1 min"), null, 60_000_000_000L));
+                        Map.of("idle-timeout", "off", "checkpoint-interval", "1 min"),
+                        null,
+                        60_000_000_000L,
+                        null,
+                        null));
+    }
+
+    @Test
+    void storesParallelismAndReplicas() throws Exception {
+        execute(CREATE_TRADES.replace("WITH (", "WITH ('parallelism' = '200', 'replicas' = 'AUTO', "));
+        assertThat(control.catalog.getStream("trades").timing())
+                .returns(200, StreamTiming::parallelism)
+                .returns(null, StreamTiming::replicaCount);
+
+        execute("ALTER TABLE trades SET ('parallelism' = 'auto', 'replicas' = 2)");
+        assertFails("ALTER TABLE trades SET ('parallelism' = '0')", SqlState.INVALID_PARAMETER_VALUE, "'auto' or");
+        assertFails("ALTER TABLE trades SET ('replicas' = '1.5')", SqlState.INVALID_PARAMETER_VALUE, "'auto' or");
+
+        assertThat(control.catalog.getStream("trades").timing())
+                .returns(null, StreamTiming::parallelism)
+                .returns(2, StreamTiming::replicaCount);
+        assertThat(queryRows("DESCRIBE trades")).contains("option|parallelism|auto", "option|replicas|2");
     }
 
     @Test

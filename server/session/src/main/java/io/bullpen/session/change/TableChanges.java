@@ -158,7 +158,9 @@ final class TableChanges {
         return new StreamTiming(
                 written,
                 Intervals.tryParseDuration(written.getOrDefault("idle-timeout", "")),
-                Intervals.tryParseDuration(written.getOrDefault("checkpoint-interval", "")));
+                Intervals.tryParseDuration(written.getOrDefault("checkpoint-interval", "")),
+                StreamDefinition.tryParseCount(written.getOrDefault("parallelism", "")),
+                StreamDefinition.tryParseCount(written.getOrDefault("replicas", "")));
     }
 
     private void checkNoReaders(String table) {
