@@ -77,6 +77,13 @@ final class Digest {
             case Literal literal -> writeParts(target, "literal", toList(literal.text()), literal.type());
             case Call call -> writeParts(target, call.function(), call.arguments(), call.type());
             case AggregateCall call -> writeParts(target, call.function(), toList(call.argument()), call.type());
+            case OverCall call
+            when call.frame().excludesLaterPeers() ->
+                writeParts(
+                        target,
+                        "without_later_peers",
+                        call.aggregate(),
+                        call.frame().preceding());
             case OverCall call ->
                 writeParts(
                         target,

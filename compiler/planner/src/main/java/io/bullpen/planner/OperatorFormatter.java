@@ -10,6 +10,7 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
@@ -171,7 +172,11 @@ final class OperatorFormatter {
                     call.aggregate().name(),
                     formatCall(call.aggregate()) + " OVER (" + formatFrame(call.frame()) + ")");
         }
-        return "Over keys=" + formatExpressions(over.keys()) + " " + formatOwnCalls(labels);
+        return "Over keys=" + formatExpressions(over.keys())
+                + (over.keyTimeoutNanos() == RequiredHistory.UNBOUNDED
+                        ? ""
+                        : " key_timeout=" + formatDuration(over.keyTimeoutNanos()))
+                + " " + formatOwnCalls(labels);
     }
 
     private String formatAggregation(List<NamedExpression> keys, List<AggregateCall> calls) {
@@ -197,7 +202,8 @@ final class OperatorFormatter {
     private static String formatFrame(Frame frame) {
         String distance =
                 frame.unit() == Frame.Unit.ROWS ? Long.toString(frame.preceding()) : formatDuration(frame.preceding());
-        return frame.unit() + " " + (frame.preceding() == Frame.UNBOUNDED ? "UNBOUNDED" : distance) + " PRECEDING";
+        return frame.unit() + " " + (frame.preceding() == Frame.UNBOUNDED ? "UNBOUNDED" : distance) + " PRECEDING"
+                + (frame.excludesLaterPeers() ? " EXCLUDE LATER PEERS" : "");
     }
 
     private static String formatWindow(Window window) {

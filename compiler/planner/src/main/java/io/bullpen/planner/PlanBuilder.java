@@ -105,7 +105,8 @@ final class PlanBuilder {
         Map<String, StartedCall> calls = new TreeMap<>();
         PlanNode node = rows.addChild(
                 segment.stateId(),
-                () -> new PhysicalOperator.Over(input.keys(), List.copyOf(calls.values()), input.placement()),
+                () -> new PhysicalOperator.Over(
+                        input.keys(), List.copyOf(calls.values()), input.placement(), segment.keyTimeoutNanos()),
                 new StreamProperties(input.placement(), input.order()));
         return new SharedOver(node, calls);
     }

@@ -13,6 +13,7 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.InputRequirements;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.LookupJoin;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
@@ -146,7 +147,8 @@ final class QueryNormalizer {
                     bindCall(call.aggregate(), Digest.createName("frame", inputName, call, query.startNanos()));
             startedCalls.add(new StartedCall(new OverCall(named, call.frame(), call.alpha()), query.startNanos()));
         }
-        segments.add(new Segment.Over(input, deriveStateId(), startedCalls, sliced));
+        segments.add(
+                new Segment.Over(input, deriveStateId(), startedCalls, sliced, RequiredHistory.boundKeyLifetime(over)));
     }
 
     private void addAggregate(LogicalNode.WindowAggregate aggregate) {

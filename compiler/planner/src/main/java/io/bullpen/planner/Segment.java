@@ -29,7 +29,8 @@ sealed interface Segment {
             @Nullable MergeOrder order) {}
 
     /** Ends in an OVER operator with the state {@code stateId}. If {@code sliced}, all its rows are routed by time. */
-    record Over(Input input, String stateId, List<StartedCall> calls, boolean sliced) implements Segment {}
+    record Over(Input input, String stateId, List<StartedCall> calls, boolean sliced, long keyTimeoutNanos)
+            implements Segment {}
 
     /**
      * Ends in a window aggregation with the state {@code stateId}.

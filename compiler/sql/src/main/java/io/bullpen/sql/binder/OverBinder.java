@@ -61,7 +61,12 @@ final class OverBinder {
         requireEventOrder(over, window.orderBy());
         Frame frame = window.bindFrame(context);
         return switch (syntax.getName()) {
-            case "ROW_NUMBER" -> countRows(keys, ALL_PRECEDING_ROWS);
+            case "ROW_NUMBER" ->
+                countRows(
+                        keys,
+                        frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED
+                                ? new Frame(Frame.Unit.RANGE, frame.preceding(), /* excludesLaterPeers= */ true)
+                                : ALL_PRECEDING_ROWS);
             case "LAG" -> bindLag(syntax.bindArguments(binder).requireCount(1, 3), keys);
             case "EMA" -> bindEma(syntax, keys, frame);
             default -> syntax.bindAggregate(binder, call -> addCall(keys, new OverCall(call, frame, 0)));

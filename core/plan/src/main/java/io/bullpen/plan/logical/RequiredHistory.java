@@ -39,6 +39,13 @@ public final class RequiredHistory {
                 .reduce(0, RequiredHistory::addBounds);
     }
 
+    /** Bounds the time from the first row of a key of {@code over} to its last. */
+    public static long boundKeyLifetime(LogicalNode.Over over) {
+        return over.keys().stream()
+                .mapToLong(key -> boundSpan(key, over.input()))
+                .reduce(UNBOUNDED, Math::min);
+    }
+
     /** A key may be rare, so only a key such as {@code FLOOR(event_time TO DAY)} bounds a ROWS frame. */
     private static long boundFrames(LogicalNode node) {
         return switch (node) {
@@ -47,9 +54,7 @@ public final class RequiredHistory {
                         .map(OverCall::frame)
                         .mapToLong(frame -> frame.unit() == Frame.Unit.RANGE ? frame.preceding() : UNBOUNDED)
                         .reduce(0, Math::max);
-                yield over.keys().stream()
-                        .mapToLong(key -> boundSpan(key, over.input()))
-                        .reduce(frameNanos, Math::min);
+                yield Math.min(frameNanos, boundKeyLifetime(over));
             }
             case LogicalNode.Scan _,
                     LogicalNode.Filter _,

@@ -4,6 +4,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
@@ -87,8 +88,23 @@ public sealed interface PhysicalOperator {
      * Appends one column per call. Requires the {@link MergeOrder} of {@code keys}, and preserves it.
      *
      * @param placement where the state of a key lives; its expressions are among {@code keys}
+     * @param keyTimeoutNanos a key without a row for longer than this never has another; {@code Long.MAX_VALUE} if any may
      */
-    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement) implements PhysicalOperator {}
+    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement, long keyTimeoutNanos)
+            implements PhysicalOperator {
+        /** Returns how long a row can stay in a frame, or {@code Long.MAX_VALUE} if time does not bound that. */
+        public long getLongestFrameNanos() {
+            return calls.stream()
+                    .map(started -> started.call().frame())
+                    .mapToLong(frame -> frame.unit() == Frame.Unit.RANGE ? frame.preceding() : Long.MAX_VALUE)
+                    .reduce(0, Math::max);
+        }
+
+        /** Returns how long after its last row the state of a key can affect a result. */
+        public long getRetentionNanos() {
+            return Math.min(keyTimeoutNanos, getLongestFrameNanos());
+        }
+    }
 
     /** A call whose frames hold no row before {@code startNanos}, the time at which it enters the plan. */
     record StartedCall(OverCall call, long startNanos) {}

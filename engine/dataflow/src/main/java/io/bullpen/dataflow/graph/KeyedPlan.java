@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -39,17 +38,7 @@ record KeyedPlan(
                         merge.window(),
                         Long.MAX_VALUE);
             case PhysicalOperator.Over over ->
-                new KeyedPlan(
-                        over.keys(),
-                        List.of(),
-                        over.placement(),
-                        null,
-                        over.calls().stream()
-                                .map(started -> started.call().frame())
-                                .mapToLong(
-                                        frame -> frame.unit() == Frame.Unit.RANGE ? frame.preceding() : Long.MAX_VALUE)
-                                .max()
-                                .orElseThrow());
+                new KeyedPlan(over.keys(), List.of(), over.placement(), null, over.getRetentionNanos());
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,

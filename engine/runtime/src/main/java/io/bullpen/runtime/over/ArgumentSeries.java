@@ -204,7 +204,7 @@ final class ArgumentSeries {
         } else {
             earliestColumns.putIfAbsent(computation, column);
         }
-        return call.frame().unit() == Frame.Unit.RANGE
+        return call.frame().includesLaterPeers()
                 ? new LastPeerColumn(column, call.aggregate().type(), keys, Objects.requireNonNull(times))
                 : column;
     }

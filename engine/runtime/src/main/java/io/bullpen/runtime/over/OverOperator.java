@@ -3,7 +3,6 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
@@ -26,11 +25,15 @@ public final class OverOperator implements StatefulOperator {
     /** Fewer keys than this are not worth a search for expired ones. */
     static final int MIN_EVICTION_KEY_COUNT = 1 << 14;
 
+    /** A few keys are worth that search once they are this large together. */
+    private static final long MIN_EVICTION_BYTES = 4 << 20;
+
     private static final long KEYS_PER_LIVE_KEY = 4;
 
     private final PhysicalOperator.Over plan;
     private final BlockInput blocks;
     private final BatchConsumer consumer;
+    private final boolean keysExpire;
 
     /** Null unless there is a RANGE frame. */
     private final @Nullable PeerBuffer peerBuffer;
@@ -38,17 +41,14 @@ public final class OverOperator implements StatefulOperator {
     private final RowRange outputRows;
 
     private OverState state;
-    private long evictionKeyCount;
+    private long evictionKeyCount = MIN_EVICTION_KEY_COUNT;
+    private long evictionBytes = MIN_EVICTION_BYTES;
 
     public OverOperator(PhysicalOperator.Over plan, InputBinder input, BatchConsumer consumer) {
         this.plan = plan;
         this.consumer = consumer;
         outputRows = new RowRange(input.getPool());
-        evictionKeyCount = plan.calls().stream()
-                        .map(started -> started.call().frame())
-                        .allMatch(frame -> frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED)
-                ? MIN_EVICTION_KEY_COUNT
-                : Long.MAX_VALUE;
+        keysExpire = plan.getRetentionNanos() != Long.MAX_VALUE;
         peerBuffer = OverState.hasRangeFrame(plan) ? new PeerBuffer(input, plan.keys(), this::processBlock) : null;
         blocks = peerBuffer != null ? peerBuffer : BlockInput.ofBatches(input);
         state = new OverState(plan, blocks);
@@ -72,6 +72,9 @@ public final class OverOperator implements StatefulOperator {
     @Override
     public void beginStep(Step step) {
         state.keys.beginStep(step);
+        if (state.timeouts != null) {
+            state.timeouts.beginStep(step);
+        }
     }
 
     @Override
@@ -88,9 +91,13 @@ public final class OverOperator implements StatefulOperator {
         if (peerBuffer != null) {
             peerBuffer.flushRows();
         }
+        if (!state.borrowedKeyIds.isEmpty()) {
+            state.clearStates(state.borrowedKeyIds.toIntArray());
+            state.borrowedKeyIds.clear();
+        }
         state.compactDictionaries();
         state.keys.finishStep();
-        if (state.keys.size() >= evictionKeyCount) {
+        if (keysExpire && (state.keys.size() >= evictionKeyCount || state.getRetainedBytes() >= evictionBytes)) {
             evictExpiredKeys();
         }
     }
@@ -146,12 +153,17 @@ public final class OverOperator implements StatefulOperator {
         state.finishBlock();
     }
 
-    /** Frees the keys whose rows have left all frames. Waiting for many new keys amortizes the copy. */
+    /** Frees the keys that can affect no later result, and renumbers the others. Waiting for growth amortizes the copy. */
     private void evictExpiredKeys() {
-        int[] liveKeyIds = Objects.requireNonNull(state.times).listLiveKeys();
-        OverState compact = new OverState(plan, blocks);
-        compact.copyStates(state, liveKeyIds);
-        state = compact;
+        int[] liveKeyIds = state.timeouts != null
+                ? state.timeouts.listLiveKeys()
+                : Objects.requireNonNull(state.times).listLiveKeys();
+        if (liveKeyIds.length <= state.keys.size() / 2) {
+            OverState compact = new OverState(plan, blocks);
+            compact.copyStates(state, liveKeyIds);
+            state = compact;
+        }
+        evictionBytes = Math.max(MIN_EVICTION_BYTES, KEYS_PER_LIVE_KEY * state.getRetainedBytes());
         evictionKeyCount = Math.max(MIN_EVICTION_KEY_COUNT, KEYS_PER_LIVE_KEY * liveKeyIds.length);
     }
 

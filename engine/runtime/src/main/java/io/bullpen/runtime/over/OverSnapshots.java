@@ -8,6 +8,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.over.frame.TimeRanges;
 import io.bullpen.runtime.over.key.KeyChanges;
+import io.bullpen.runtime.over.key.KeyTimeouts;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -29,15 +30,23 @@ import org.jspecify.annotations.Nullable;
 final class OverSnapshots {
     private static final List<String> TIME_SECTION = List.of(PhysicalOperator.TIME.name());
 
+    private static final List<String> TIMEOUT_SECTION = List.of("$timeout");
+
     private final OperatorKeys keys;
     private final @Nullable TimeRanges times;
+    private final @Nullable KeyTimeouts timeouts;
     private final List<ArgumentSeries> allSeries;
     private long[] writtenRowCounts = {};
     private int writtenKeyCount;
 
-    OverSnapshots(OperatorKeys keys, @Nullable TimeRanges times, List<ArgumentSeries> allSeries) {
+    OverSnapshots(
+            OperatorKeys keys,
+            @Nullable TimeRanges times,
+            @Nullable KeyTimeouts timeouts,
+            List<ArgumentSeries> allSeries) {
         this.keys = keys;
         this.times = times;
+        this.timeouts = timeouts;
         this.allSeries = allSeries;
     }
 
@@ -91,6 +100,9 @@ final class OverSnapshots {
             NamedSections.writeSection(
                     target, TIME_SECTION, () -> times.getCodec().writeRows(target, changes));
         }
+        if (timeouts != null) {
+            NamedSections.writeSection(target, TIMEOUT_SECTION, () -> timeouts.writeState(target, changes));
+        }
         keys.getBorrower().returnBuffers();
     }
 
@@ -112,6 +124,9 @@ final class OverSnapshots {
             if (times != null && times.hasRanges()) {
                 sections.findSection(TIME_SECTION)
                         .ifPresent(section -> times.getCodec().readRows(section, changes));
+            }
+            if (timeouts != null) {
+                sections.findSection(TIMEOUT_SECTION).ifPresent(section -> timeouts.readState(section, changes));
             }
         }
         keys.getBorrower().returnBuffers();

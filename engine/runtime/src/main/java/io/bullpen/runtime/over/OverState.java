@@ -8,13 +8,16 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.frame.TimeRanges;
 import io.bullpen.runtime.over.key.KeyChanges;
+import io.bullpen.runtime.over.key.KeyTimeouts;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.VectorCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,12 @@ final class OverState {
     /** Null unless there is a RANGE frame. */
     final @Nullable TimeRanges times;
 
+    /** Null unless keys time out before their rows leave all frames. */
+    final @Nullable KeyTimeouts timeouts;
+
+    /** The keys whose state another task has lent to this one, until the end of the step. */
+    final IntArrayList borrowedKeyIds = new IntArrayList();
+
     final List<ArgumentSeries> allSeries = new ArrayList<>();
     final OverSnapshots snapshots;
 
@@ -43,7 +52,10 @@ final class OverState {
         receivedKeys = plan.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new);
         keys = new OperatorKeys(plan.keys(), input);
         times = hasRangeFrame(plan) ? new TimeRanges(keys, input) : null;
-        snapshots = new OverSnapshots(keys, times, allSeries);
+        timeouts = plan.keyTimeoutNanos() < plan.getLongestFrameNanos()
+                ? new KeyTimeouts(keys, plan.keyTimeoutNanos())
+                : null;
+        snapshots = new OverSnapshots(keys, times, timeouts, allSeries);
         plan.calls().stream()
                 .sorted(Comparator.comparingLong(PhysicalOperator.StartedCall::startNanos))
                 .collect(Collectors.groupingBy(
@@ -63,6 +75,9 @@ final class OverState {
         keys.beginBlock(rowCount);
         if (times != null) {
             times.processBlock();
+        }
+        if (timeouts != null) {
+            timeouts.processBlock();
         }
         allSeries.forEach(ArgumentSeries::beginBlock);
     }
@@ -133,6 +148,9 @@ final class OverState {
         source.writeStates(states, sourceKeyIds);
         ByteReader reader = new ByteReader(states.toSlice());
         appendStates(reader, readKeys(reader));
+        if (timeouts != null) {
+            timeouts.copyTimes(Objects.requireNonNull(source.timeouts), sourceKeyIds);
+        }
         Arrays.setAll(receivedKeys, i -> new Vector(receivedKeys[i].getType()));
     }
 

@@ -49,7 +49,6 @@ public final class SliceBoundaries {
     /** The keys of {@code combined} that have had rows since the last cut. */
     private final IntSet changedKeyIds = new IntLinkedOpenHashSet();
 
-    private final IntArrayList loadedKeyIds = new IntArrayList();
     private List<StageChannel.Frame> finalStates = List.of();
     private boolean initialStatesSent;
 
@@ -82,8 +81,10 @@ public final class SliceBoundaries {
         combined = new OverState(plan, BlockInput.ofBatches(slicedInput));
         initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
         tailOutbox = toCombiners.addChannel(this::combineTails);
-        boundaryOutbox = fromCombiners.addChannel(
-                frames -> loadedKeyIds.addAll(replaceStates(operator.get().getState(), frames)));
+        boundaryOutbox = fromCombiners.addChannel(frames -> {
+            OverState state = operator.get().getState();
+            state.borrowedKeyIds.addAll(replaceStates(state, frames));
+        });
         finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
     }
 
@@ -119,8 +120,7 @@ public final class SliceBoundaries {
 
     /** Ends the third stage, after the operator has finished the step. */
     public void restoreOwnership() {
-        operator.get().getState().clearStates(loadedKeyIds.toIntArray());
-        loadedKeyIds.clear();
+
         replaceStates(operator.get().getState(), finalStates);
         finalStates = List.of();
     }

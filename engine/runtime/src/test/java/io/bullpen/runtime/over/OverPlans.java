@@ -45,6 +45,6 @@ final class OverPlans {
 
     /** Returns a plan without a placement, which the operator does not read. */
     static PhysicalOperator.Over createPlan(List<Expression> keys, Collection<PhysicalOperator.StartedCall> calls) {
-        return new PhysicalOperator.Over(keys, List.copyOf(calls), null);
+        return new PhysicalOperator.Over(keys, List.copyOf(calls), null, Long.MAX_VALUE);
     }
 }

@@ -55,6 +55,7 @@ final class SimulatedClient {
             "SELECT category, window_end, SUM(amount) AS s FROM " + HOP
                     + " e JOIN names n ON e.name = n.name GROUP BY category, window_start, window_end",
             "SELECT name, SUM(amount) OVER (PARTITION BY name, FLOOR(event_time TO SECOND) ORDER BY event_time) AS v FROM events",
+            "SELECT name, amount, event_time FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY name, amount ORDER BY event_time RANGE INTERVAL '1' SECOND PRECEDING) = 1",
             "SELECT name, EMA(amount, 0.1) OVER (PARTITION BY name ORDER BY event_time) AS v FROM events",
             "SELECT window_end, COUNT(DISTINCT name) AS c, SUM(amount) AS s FROM " + HOP.replace("HOP", "CUMULATE")
                     + " GROUP BY window_start, window_end",

@@ -1,6 +1,5 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Interpreter;
@@ -34,18 +33,17 @@ final class FrameAggregation implements RowOperator {
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
         KeyedInput.forEachTime(input.evaluateRows(rows, output), peers -> {
-            // A RANGE frame ends at the last row with the current event time, and a ROWS frame at the current row.
-            peers.forEach(entry -> appendRow(entry, Frame.Unit.RANGE));
+            peers.forEach(entry -> appendRow(entry, /* includesLaterPeers= */ true));
             for (KeyedInput.Entry entry : peers) {
-                appendRow(entry, Frame.Unit.ROWS);
+                appendRow(entry, /* includesLaterPeers= */ false);
                 output.addRow(entry.row().appendValues(computeResults(entry)));
             }
         });
     }
 
-    private void appendRow(KeyedInput.Entry entry, Frame.Unit unit) {
+    private void appendRow(KeyedInput.Entry entry, boolean includesLaterPeers) {
         for (int index = 0; index < calls.size(); index++) {
-            if (calls.get(index).frame().unit() == unit) {
+            if (calls.get(index).frame().includesLaterPeers() == includesLaterPeers) {
                 getFrames(entry)[index].appendRow(entry.row().timeNanos(), entry.arguments()[index]);
             }
         }
