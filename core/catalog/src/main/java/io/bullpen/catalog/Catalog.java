@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,9 @@ public record Catalog(
                     newNextId = Math.max(newNextId, entry.query().id() + 1);
                 }
                 case DataflowEntry entry -> {
-                    newDataflows.put(entry.id(), entry);
+                    if (newDataflows.put(entry.id(), entry) == null) {
+                        newDataflows.replaceAll((_, owner) -> SideOutputOwnership.addReader(owner, entry));
+                    }
                     newNextId = Math.max(newNextId, entry.id() + 1);
                 }
                 case SourceGap gap -> newGaps.add(gap);
@@ -116,8 +119,11 @@ public record Catalog(
                     DataflowEntry source = Objects.requireNonNull(newDataflows.remove(merge.sourceId()));
                     newDataflows.computeIfPresent(
                             primaryId, (_, primary) -> primary.withMerge(merge).withAddedRows(rowCounts));
-                    newStreams.computeIfPresent(
-                            source.table(), (_, entry) -> entry.withSideOutputs(source.sideOutputRanges()));
+                    for (DataflowInput input : source.listInputs()) {
+                        newStreams.computeIfPresent(
+                                input.table(),
+                                (_, entry) -> entry.withSideOutputs(input.selectValues(source.sideOutputRanges())));
+                    }
                     newQueries.replaceAll((_, query) -> query.dataflowId() == source.id()
                             ? query.withDataflow(primaryId, listStartPoints(query))
                             : query);
@@ -181,12 +187,26 @@ public record Catalog(
 
     /** Returns the number of tasks that each copy of {@code dataflow} should have, if there are that many threads. */
     public int getTaskDemand(DataflowEntry dataflow) {
-        return Objects.requireNonNullElse(getStream(dataflow.table()).timing().parallelism(), Integer.MAX_VALUE);
+        return listStreams(dataflow).stream()
+                .flatMap(stream -> Stream.ofNullable(stream.timing().parallelism()))
+                .max(Integer::compare)
+                .orElse(Integer.MAX_VALUE);
     }
 
     /** Returns the stream called {@code name}, which must exist. */
     public StreamEntry getStream(String name) {
         return Objects.requireNonNull(streams.get(name), name);
+    }
+
+    public List<StreamEntry> listStreams(DataflowEntry dataflow) {
+        return dataflow.listTables().stream().map(this::getStream).toList();
+    }
+
+    /** Returns all dataflows that read {@code stream}, oldest first. */
+    public List<DataflowEntry> listDataflows(String stream) {
+        return dataflows.values().stream()
+                .filter(dataflow -> dataflow.readsStream(stream))
+                .toList();
     }
 
     /** Returns true if {@code generation} is the latest of its dataflow, and may write. */
@@ -287,14 +307,14 @@ public record Catalog(
                 .filter(retained)
                 .map(QueryEntry::dataflowId)
                 .collect(Collectors.toSet());
-        Set<String> replayedTables = dataflows.values().stream()
+        Set<List<String>> replayedTables = dataflows.values().stream()
                 .filter(dataflow -> !dataflow.primary() && usedIds.contains(dataflow.id()))
-                .map(DataflowEntry::table)
+                .map(DataflowEntry::listTables)
                 .collect(Collectors.toSet());
         return dataflows.values().stream()
-                .filter(dataflow -> !usedIds.contains(dataflow.id()))
-                .filter(dataflow -> !replayedTables.contains(dataflow.table())
-                        || dataflow.sideOutputRanges().isEmpty()
+                .filter(dataflow -> !usedIds.contains(dataflow.id()) && !dataflow.isSideOutputPass())
+                .filter(dataflow -> !replayedTables.contains(dataflow.listTables())
+                        || dataflow.sideOutputRanges().values().stream().allMatch(List::isEmpty)
                         || dataflow.error() != null)
                 .toList();
     }

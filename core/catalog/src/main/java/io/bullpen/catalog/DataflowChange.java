@@ -1,6 +1,9 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
+import io.bullpen.environment.log.OffsetRange;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -61,6 +64,19 @@ public sealed interface DataflowChange {
         @Override
         public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
             return dataflow.withoutMerge(sourceId);
+        }
+    }
+
+    /** Replaces the {@link DataflowEntry#sideOutputRanges} and {@link DataflowEntry#sharedPoints} of one stream. */
+    @Stored("SetSideOutputs")
+    record SetSideOutputs(
+            @Stored("table") String table,
+            @Stored("ranges") Map<Integer, List<OffsetRange>> ranges,
+            @Stored("sharedPoints") List<SourcePoint> sharedPoints)
+            implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return dataflow.withSideOutputs(table, ranges, sharedPoints);
         }
     }
 }

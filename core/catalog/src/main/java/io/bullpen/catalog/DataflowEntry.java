@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.bullpen.data.Position;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
@@ -7,18 +8,20 @@ import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a stream, shared by a set of queries.
+ * One pass over a set of streams, shared by queries that each read all of them. Its points and ranges have the partition
+ * IDs of {@link DataflowInput}.
  *
+ * @param table the first of {@link #listTables}
  * @param startNanos the time below which accepted rows are dropped
  * @param startPoints where reading begins; a partition without a point begins at offset 0
- * @param sideOutputRanges by partition, the offsets whose late and rejected records this dataflow commits; a
- *     partition without a range is covered whole if {@code primary}, and otherwise not at all
- * @param primary true for the dataflow that new queries on the table join, and false for a catch-up dataflow
+ * @param sideOutputRanges see {@link #getOwnedOffsets}
+ * @param sharedPoints from where dataflows with other sets of streams rely on its side outputs
+ * @param primary true for the dataflow that new queries on its streams join, and false for a catch-up dataflow
  * @param merges the catch-up dataflows whose queries this dataflow is taking over
  * @param generation null until the coordinator first assigns the dataflow to workers
  * @param error why the dataflow has stopped permanently, or null
@@ -27,14 +30,62 @@ import org.jspecify.annotations.Nullable;
 public record DataflowEntry(
         @Stored("id") int id,
         @Stored("table") String table,
+        @Stored(value = "otherTables", defaultJson = "[]") List<String> otherTables,
         @Stored("startNanos") long startNanos,
         @Stored("startPoints") List<SourcePoint> startPoints,
-        @Stored("sideOutputRanges") Map<Integer, OffsetRange> sideOutputRanges,
+
+        @Stored("sideOutputRanges")
+        @JsonFormat(
+                with = {
+                    JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY,
+                    JsonFormat.Feature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED
+                })
+        Map<Integer, List<OffsetRange>> sideOutputRanges,
+
+        @Stored(value = "sharedPoints", defaultJson = "[]") List<SourcePoint> sharedPoints,
         @Stored("primary") boolean primary,
         @Stored("merges") List<Merge> merges,
         @Stored("generation") @Nullable Generation generation,
         @Stored("error") @Nullable String error)
         implements CatalogChange {
+    /** Creates a dataflow that has not started. {@link SideOutputOwnership} assigns its side outputs. */
+    public DataflowEntry(int id, List<String> tables, long startNanos, List<SourcePoint> startPoints, boolean primary) {
+        this(
+                id,
+                tables.getFirst(),
+                List.copyOf(tables.subList(1, tables.size())),
+                startNanos,
+                startPoints,
+                Map.of(),
+                List.of(),
+                primary,
+                List.of(),
+                null,
+                null);
+    }
+
+    /** Returns the names of its streams, sorted. */
+    public List<String> listTables() {
+        return Stream.concat(Stream.of(table), otherTables.stream()).toList();
+    }
+
+    public List<DataflowInput> listInputs() {
+        return DataflowInput.listInputs(listTables());
+    }
+
+    public boolean readsStream(String name) {
+        return table.equals(name) || otherTables.contains(name);
+    }
+
+    /** Returns the input of the stream {@code name}, which it must read. */
+    public DataflowInput getInput(String name) {
+        return listInputs().get(listTables().indexOf(name));
+    }
+
+    /** Returns true if it drops all rows, and reads only to commit the side outputs that another dataflow has released. */
+    public boolean isSideOutputPass() {
+        return startNanos == Long.MAX_VALUE && !primary;
+    }
 
     /** Returns the {@link StandingQuery#cohort} of the queries that start in this dataflow. */
     public int getCohort() {
@@ -43,7 +94,22 @@ public record DataflowEntry(
 
     public DataflowEntry withGeneration(Generation newGeneration) {
         return new DataflowEntry(
-                id, table, startNanos, startPoints, sideOutputRanges, primary, merges, newGeneration, error);
+                id,
+                table,
+                otherTables,
+                startNanos,
+                startPoints,
+                sideOutputRanges,
+                sharedPoints,
+                primary,
+                merges,
+                newGeneration,
+                error);
+    }
+
+    /** Returns true if its writers are fenced, and it has no tasks for now or for good. */
+    public boolean isStopped() {
+        return generation != null && generation.active() && generation.tasks().isEmpty();
     }
 
     /** Returns the successor of the current generation, not yet active. */
@@ -67,15 +133,64 @@ public record DataflowEntry(
                 .reduce(proposeGeneration().recovery().computeEarliestCutNanos(), Math::max);
     }
 
-    /** Returns the offsets of {@code partition} whose late and rejected records this dataflow commits. */
-    public Optional<OffsetRange> findSideOutputRange(int partition) {
-        OffsetRange range = sideOutputRanges.get(partition);
-        return range == null && primary ? Optional.of(new OffsetRange(0, Long.MAX_VALUE)) : Optional.ofNullable(range);
+    /**
+     * Returns the offsets whose late and rejected records this dataflow commits. A partition that was added later belongs
+     * to the dataflow that has all future offsets of partition 0.
+     */
+    public OffsetSet getOwnedOffsets(String stream, int partition) {
+        DataflowInput input = getInput(stream);
+        List<OffsetRange> ranges = sideOutputRanges.get(input.toPartitionId(partition));
+        if (ranges != null) {
+            return new OffsetSet(ranges);
+        }
+        boolean ownsAll = partition == 0 ? primary : ownsFutureOffsets(stream);
+        return ownsAll ? OffsetSet.startingAt(0) : OffsetSet.EMPTY;
+    }
+
+    public boolean ownsFutureOffsets(String stream) {
+        return getOwnedOffsets(stream, 0).isUnbounded();
+    }
+
+    List<SourcePoint> listSharedPoints(String stream) {
+        return getInput(stream).selectPoints(sharedPoints);
+    }
+
+    /** Replaces the ranges and the shared points of one stream, both of which are given by partition. */
+    DataflowEntry withSideOutputs(String stream, Map<Integer, List<OffsetRange>> ranges, List<SourcePoint> points) {
+        DataflowInput changed = getInput(stream);
+        Map<Integer, List<OffsetRange>> newRanges = new TreeMap<>(sideOutputRanges);
+        ranges.forEach((partition, owned) -> newRanges.put(changed.toPartitionId(partition), owned));
+        List<SourcePoint> newPoints = listInputs().stream()
+                .flatMap(input ->
+                        input.qualifyPoints(input.equals(changed) ? points : input.selectPoints(sharedPoints)).stream())
+                .toList();
+        return new DataflowEntry(
+                id,
+                table,
+                otherTables,
+                startNanos,
+                startPoints,
+                newRanges,
+                newPoints,
+                primary,
+                merges,
+                generation,
+                error);
     }
 
     DataflowEntry withError(String newError) {
         return new DataflowEntry(
-                id, table, startNanos, startPoints, sideOutputRanges, primary, merges, generation, newError);
+                id,
+                table,
+                otherTables,
+                startNanos,
+                startPoints,
+                sideOutputRanges,
+                sharedPoints,
+                primary,
+                merges,
+                generation,
+                newError);
     }
 
     /** Returns this entry with {@code merge} instead of any other merge of the same source. */
@@ -95,6 +210,16 @@ public record DataflowEntry(
 
     private DataflowEntry withMerges(List<Merge> newMerges) {
         return new DataflowEntry(
-                id, table, startNanos, startPoints, sideOutputRanges, primary, newMerges, generation, error);
+                id,
+                table,
+                otherTables,
+                startNanos,
+                startPoints,
+                sideOutputRanges,
+                sharedPoints,
+                primary,
+                newMerges,
+                generation,
+                error);
     }
 }

@@ -26,8 +26,8 @@ public final class PartitionAddition {
         List<CatalogChange> changes = new ArrayList<>();
         changes.add(stream.withPartitionCount(partitionCount));
         changes.add(new CatalogChange.AdvanceWatermarks(table, watermarks));
-        catalog.dataflows().values().stream()
-                .filter(dataflow -> dataflow.table().equals(table) && dataflow.generation() != null)
+        catalog.listDataflows(table).stream()
+                .filter(dataflow -> dataflow.generation() != null)
                 .forEach(dataflow -> changes.add(new DataflowChange.ProposeGeneration().forDataflow(dataflow.id())));
         return changes;
     }

@@ -21,16 +21,13 @@ public record ReadFrontier(long offset, long releasedNanos) {
                 .forEach(bound -> offsets.add(bound.offsets().end()));
         stream.committedSideOutputs().getOrDefault(partition, List.of()).forEach(range -> offsets.add(range.end()));
         stream.marks().forEach(mark -> mark.findPoint(partition).ifPresent(point -> offsets.add(point.offset())));
-        for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            if (!dataflow.table().equals(table)) {
-                continue;
-            }
+        for (DataflowEntry dataflow : catalog.listDataflows(table)) {
+            int partitionId = dataflow.getInput(table).toPartitionId(partition);
             Generation.Recovery recovery = dataflow.proposeGeneration().recovery();
-            recovery.checkpoint().replayPoints().stream()
-                    .filter(point -> point.partition() == partition)
-                    .forEach(point -> offsets.add(point.offset()));
-            offsets.add(recovery.sideOutputOffsets().getOrDefault(partition, 0L));
-            Optional.ofNullable(recovery.readPositions().get(partition))
+            offsets.add(SourcePoint.selectPoint(recovery.checkpoint().replayPoints(), partitionId)
+                    .offset());
+            offsets.add(recovery.sideOutputOffsets().getOrDefault(partitionId, 0L));
+            Optional.ofNullable(recovery.readPositions().get(partitionId))
                     .ifPresent(position -> offsets.add(position.offset()));
             // A dataflow is at its start time before any watermark has reached that time.
             long committedNanos = recovery.computeEarliestCutNanos();

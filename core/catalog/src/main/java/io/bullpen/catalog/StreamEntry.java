@@ -6,7 +6,6 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -143,26 +142,11 @@ public record StreamEntry(
                 schemaHistory);
     }
 
-    /** Returns this entry with the side outputs that the stopped dataflow {@code removed} has committed. */
-    public StreamEntry withSideOutputsOf(DataflowEntry removed) {
-        Map<Integer, Long> startOffsets = new HashMap<>();
-        removed.startPoints().forEach(point -> startOffsets.put(point.partition(), point.offset()));
-        removed.sideOutputRanges()
-                .forEach((partition, range) -> startOffsets.merge(partition, range.start(), Math::max));
-        Map<Integer, OffsetRange> ranges = new TreeMap<>();
-        removed.proposeGeneration()
-                .recovery()
-                .sideOutputOffsets()
-                .forEach((partition, endOffset) ->
-                        ranges.put(partition, new OffsetRange(startOffsets.getOrDefault(partition, 0L), endOffset)));
-        return withSideOutputs(ranges);
-    }
-
-    StreamEntry withSideOutputs(Map<Integer, OffsetRange> ranges) {
+    StreamEntry withSideOutputs(Map<Integer, List<OffsetRange>> rangesByPartition) {
         Map<Integer, List<OffsetRange>> merged = new TreeMap<>(committedSideOutputs);
-        ranges.forEach((partition, range) -> merged.merge(
+        rangesByPartition.forEach((partition, ranges) -> merged.merge(
                 partition,
-                List.of(range),
+                ranges,
                 (earlier, added) -> Stream.concat(earlier.stream(), added.stream())
                         .distinct()
                         .toList()));

@@ -21,7 +21,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -106,27 +106,31 @@ final class ClusterMetrics {
     }
 
     private void addDataflows(LogService log) {
-        Map<DataflowEntry, CompletableFuture<List<OffsetRange>>> storedOffsets = new LinkedHashMap<>();
+        Map<String, CompletableFuture<List<OffsetRange>>> storedOffsets = new HashMap<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            storedOffsets.put(
-                    dataflow,
-                    tryListOffsets(
-                            log, catalog.getStream(dataflow.table()).table().topic()));
-        }
-        storedOffsets.forEach((dataflow, offsets) -> {
-            Labels labels = Labels.of(
-                    "table",
-                    dataflow.table(),
-                    "dataflow",
-                    Integer.toString(dataflow.id()),
-                    "role",
-                    dataflow.primary() ? "primary" : "catch-up");
+            catalog.listStreams(dataflow)
+                    .forEach(stream -> storedOffsets.computeIfAbsent(
+                            stream.table().name(),
+                            _ -> tryListOffsets(log, stream.table().topic())));
+            Labels labels = createLabels(dataflow, String.join(",", dataflow.listTables()));
             DataflowProgress progress = DataflowProgress.of(dataflow, status);
             addProgress(labels, progress);
             addQueries(labels, progress);
             progress.tasks().forEach(task -> addTask(labels, task));
-            addOffsets(labels, status.findCheckpoint(dataflow), offsets.join());
-        });
+        }
+        storedOffsets.forEach((table, offsets) -> catalog.listDataflows(table)
+                .forEach(dataflow -> addOffsets(
+                        createLabels(dataflow, table), status.findCheckpoint(dataflow, table), offsets.join())));
+    }
+
+    private static Labels createLabels(DataflowEntry dataflow, String table) {
+        return Labels.of(
+                "table",
+                table,
+                "dataflow",
+                Integer.toString(dataflow.id()),
+                "role",
+                dataflow.primary() ? "primary" : "catch-up");
     }
 
     private void addProgress(Labels labels, DataflowProgress progress) {
@@ -138,7 +142,8 @@ final class ClusterMetrics {
                 labels,
                 computeAge(progress.getCommittedNanos()));
         for (TaskStatus.PartitionStatus partition : progress.listPartitions()) {
-            Labels partitionLabels = labels.add("partition", Integer.toString(partition.partition()));
+            Labels partitionLabels = createLabels(progress.dataflow(), partition.table())
+                    .add("partition", Integer.toString(partition.partition()));
             addGauge(
                     "watermark_age_seconds",
                     "The age of the partition's watermark.",

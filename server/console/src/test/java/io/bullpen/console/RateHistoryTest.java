@@ -14,8 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RateHistoryTest {
-    private static final DataflowEntry DATAFLOW =
-            new DataflowEntry(1, "events", 0, List.of(), Map.of(), true, List.of(), null, null);
+    private static final DataflowEntry DATAFLOW = new DataflowEntry(1, List.of("events"), 0, List.of(), true);
 
     private final RateHistory history = new RateHistory();
 

@@ -64,8 +64,7 @@ record PlanningCommands(ClusterControl control, StreamSampler sampler) {
     }
 
     private void ensureSample(Catalog catalog, LogicalPlan plan) throws InterruptedException {
-        StatementFutures.awaitResult(
-                sampler.ensureSample(catalog, plan.findStream().name()));
+        StatementFutures.awaitResult(sampler.ensureSamples(catalog, plan));
     }
 
     private static Result toResult(ResultTable table) {

@@ -8,6 +8,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -134,9 +135,10 @@ CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM t
         createQuery("repeated", "earliest");
 
         assertThat(getDataflow("shared")).isEqualTo(getDataflow("history"));
-        assertThat(getDataflow("live").sideOutputRanges().get(0)).isEqualTo(new OffsetRange(1, Long.MAX_VALUE));
-        assertThat(getDataflow("history").sideOutputRanges()).isEqualTo(Map.of(0, new OffsetRange(0, 1)));
-        assertThat(getDataflow("repeated").sideOutputRanges()).isEmpty();
+        assertThat(getDataflow("live").sideOutputRanges().get(0)).containsExactly(new OffsetRange(1, Long.MAX_VALUE));
+        assertThat(getDataflow("history").sideOutputRanges())
+                .isEqualTo(Map.of(0, List.of(new OffsetRange(0, 1)), 1, List.of()));
+        assertThat(getDataflow("repeated").sideOutputRanges().values()).containsOnly(List.of());
         assertThat(getDataflow("repeated").primary()).isFalse();
     }
 

@@ -98,8 +98,10 @@ class StatusStatementsTest extends SessionFixture {
                 new Generation(1, true, List.of(new Generation.TaskSlot("w1", 1, "host:1", 0)), recovery);
         control.applyChanges(List.of(dataflow.withGeneration(generation)));
         List<TaskStatus.PartitionStatus> partitions = List.of(
-                new TaskStatus.PartitionStatus(0, 60, 100, toNanos(9_000), 0, RecentOutcomes.NONE, null, List.of()),
-                new TaskStatus.PartitionStatus(1, 5, 5, toNanos(1_000), 12_000, RecentOutcomes.NONE, null, List.of()));
+                new TaskStatus.PartitionStatus(
+                        "trades", 0, 60, 100, toNanos(9_000), 0, RecentOutcomes.NONE, null, List.of()),
+                new TaskStatus.PartitionStatus(
+                        "trades", 1, 5, 5, toNanos(1_000), 12_000, RecentOutcomes.NONE, null, List.of()));
         TaskStatus task = new TaskStatus(
                 dataflow.id(),
                 1,

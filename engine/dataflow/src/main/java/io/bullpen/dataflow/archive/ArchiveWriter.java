@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.archive;
 
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.catalog.StreamEntry;
@@ -74,20 +75,21 @@ public final class ArchiveWriter implements AutoCloseable {
      * Copies the next records of {@code partitions} that a replay from {@code checkpoint} needs. Returns true if another
      * call can copy more at once.
      */
-    public CompletableFuture<Boolean> copyRecords(StreamEntry stream, List<Integer> partitions, ReplayMark checkpoint) {
+    public CompletableFuture<Boolean> copyRecords(
+            DataflowInput input, StreamEntry stream, List<Integer> partitions, ReplayMark checkpoint) {
         if (partitions.isEmpty() || summary.byteCount() >= MAX_BYTES) {
             return CompletableFuture.completedFuture(false);
         }
         return log.listOffsets(stream.table().topic()).thenCompose(retained -> {
             List<List<Integer>> groups = partitions.stream()
-                    .filter(index ->
-                            index < retained.size() && retained.get(index).contains(findNextOffset(index, checkpoint)))
+                    .filter(index -> index < retained.size()
+                            && retained.get(index).contains(findNextOffset(input.toPartitionId(index), checkpoint)))
                     .gather(Gatherers.windowFixed(PARTITIONS_PER_FETCH))
                     .toList();
             CompletableFuture<Boolean> hasBacklog = CompletableFuture.completedFuture(false);
             for (List<Integer> group : groups) {
                 hasBacklog = hasBacklog.thenCompose(
-                        earlier -> copyGroup(stream, group, checkpoint).thenApply(latest -> earlier || latest));
+                        earlier -> copyGroup(input, stream, group, checkpoint).thenApply(latest -> earlier || latest));
             }
             return hasBacklog;
         });
@@ -136,23 +138,25 @@ public final class ArchiveWriter implements AutoCloseable {
                 });
     }
 
-    private long findNextOffset(int partition, ReplayMark checkpoint) {
-        return Math.max(checkpoint.getOffset(partition), summary.endOffsets().getOrDefault(partition, 0L));
+    private long findNextOffset(int partitionId, ReplayMark checkpoint) {
+        return Math.max(checkpoint.getOffset(partitionId), summary.endOffsets().getOrDefault(partitionId, 0L));
     }
 
-    private CompletableFuture<Boolean> copyGroup(StreamEntry stream, List<Integer> partitions, ReplayMark checkpoint) {
+    private CompletableFuture<Boolean> copyGroup(
+            DataflowInput input, StreamEntry stream, List<Integer> partitions, ReplayMark checkpoint) {
         List<PartitionFetch> requests = partitions.stream()
                 .map(index -> new PartitionFetch(
                         new LogPartition(stream.table().topic(), index),
                         stream.topicId(),
-                        findNextOffset(index, checkpoint),
+                        findNextOffset(input.toPartitionId(index), checkpoint),
                         FETCH_BYTES / partitions.size(),
                         ReadPosition.UNKNOWN_EPOCH))
                 .toList();
-        return reader.fetch(requests, 0).thenComposeAsync(results -> commitFetched(requests, results), executor);
+        return reader.fetch(requests, 0).thenComposeAsync(results -> commitFetched(input, requests, results), executor);
     }
 
-    private CompletableFuture<Boolean> commitFetched(List<PartitionFetch> requests, List<FetchedRecords> results) {
+    private CompletableFuture<Boolean> commitFetched(
+            DataflowInput input, List<PartitionFetch> requests, List<FetchedRecords> results) {
         List<RecordChunk> blocks = new ArrayList<>();
         SortedMap<Integer, Long> endOffsets = new TreeMap<>(summary.endOffsets());
         long byteCount = summary.byteCount();
@@ -161,11 +165,11 @@ public final class ArchiveWriter implements AutoCloseable {
             PartitionFetch request = requests.get(index);
             FetchedRecords fetched = results.get(index);
             if (fetched.nextOffset() > request.offset()) {
-                int partition = request.partition().index();
+                int partitionId = input.toPartitionId(request.partition().index());
                 ByteSlice block = ArchiveBlock.encodeBlock(request.offset(), fetched);
                 blocks.add(StoredFormat.ARCHIVE.encodeRecords(
-                        topic.getBlockPartition(partition), Integer.toString(partition), block));
-                endOffsets.put(partition, fetched.nextOffset());
+                        topic.getBlockPartition(partitionId), Integer.toString(partitionId), block));
+                endOffsets.put(partitionId, fetched.nextOffset());
                 byteCount += block.length();
                 behind |= fetched.nextOffset() < fetched.endOffset();
             }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.archive;
 
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogReader;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 public final class FallbackReader implements LogReader {
     private final LogService log;
     private final ArchiveTopic archive;
+    private final DataflowInput input;
     private final LogReader reader;
     private final Map<Integer, BlockScanner> scannersByPartition = new HashMap<>();
     private Listing listing = new Listing(List.of(), List.of());
@@ -28,9 +30,10 @@ public final class FallbackReader implements LogReader {
         }
     }
 
-    public FallbackReader(LogService log, ArchiveTopic archive) {
+    public FallbackReader(LogService log, ArchiveTopic archive, DataflowInput input) {
         this.log = log;
         this.archive = archive;
+        this.input = input;
         reader = log.openReader();
     }
 
@@ -84,7 +87,7 @@ public final class FallbackReader implements LogReader {
         return scannersByPartition
                 .computeIfAbsent(
                         request.partition().index(),
-                        index -> new BlockScanner(reader, archive, listing.archive(), index))
+                        index -> new BlockScanner(reader, archive, listing.archive(), input.toPartitionId(index)))
                 .findBlock(request.offset())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         LogException.isDataMissing(failure)

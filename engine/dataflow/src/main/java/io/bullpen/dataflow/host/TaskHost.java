@@ -30,7 +30,7 @@ public interface TaskHost {
     void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message);
 
     /** Sends a sample of the task's source rows to the leader. It may be lost. */
-    void reportSample(TaskId task, SampleReport report);
+    void reportSample(TaskId task, String table, SampleReport report);
 
     /** Reports that the task has stopped. */
     void reportFailure(TaskId task, Throwable failure);

@@ -34,6 +34,7 @@ public record TaskStatus(
      * @param awaitedSchemaIds the writer schemas that the reader needs from the registry
      */
     public record PartitionStatus(
+            String table,
             int partition,
             long nextOffset,
             long endOffset,

@@ -41,6 +41,7 @@ public final class RowBuffer implements AutoCloseable {
 
     private final StreamTable table;
     private final TaskSettings settings;
+    private final long maxBufferedBytes;
     private final int chunkCapacity;
     private final int sampleStride;
     private final int fixedRowBytes;
@@ -61,8 +62,10 @@ public final class RowBuffer implements AutoCloseable {
     private long closedBytes;
     private int weightSinceSample;
 
-    RowBuffer(StreamTable table, TaskSettings settings) {
+    /** Creates one of the {@code streamCount} buffers that share the memory of a task. */
+    RowBuffer(StreamTable table, TaskSettings settings, int streamCount) {
         this.table = table;
+        maxBufferedBytes = settings.maxBufferedBytes() / streamCount;
         this.settings = settings;
         chunkCapacity = Math.min(MAX_CHUNK_ROWS, settings.maxStepRows());
         sampleStride = Math.max(1, settings.maxStepRows() / 256);
@@ -150,7 +153,7 @@ public final class RowBuffer implements AutoCloseable {
         if (hasFullDictionary(openChunk)) {
             closeOpenChunk();
         }
-        if (getBufferedBytes() > settings.maxBufferedBytes()) {
+        if (getBufferedBytes() > maxBufferedBytes) {
             closeOpenChunk();
             spilledRuns.add(new SpilledRun(settings.spillDirectory(), closedChunks, chunkCapacity));
             closedChunks.clear();

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Json;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
@@ -20,28 +23,33 @@ final class SideOutputs {
     private static final Json JSON = new Json();
 
     private final TaskContext context;
+    private final DataflowInput input;
     private final StreamEntry stream;
     private final TransactionalSink sink;
+    private DataflowEntry dataflow;
 
-    SideOutputs(TaskContext context, StreamEntry stream, TransactionalSink sink) {
+    SideOutputs(TaskContext context, DataflowInput input, StreamEntry stream, TransactionalSink sink) {
         this.context = context;
+        this.input = input;
         this.stream = stream;
         this.sink = sink;
+        dataflow = context.dataflow();
+    }
+
+    /** Offsets change their owner only while the readers are held, and only if no reader of either owner has passed them. */
+    void onCatalog(Catalog catalog) {
+        dataflow = catalog.dataflows().getOrDefault(dataflow.id(), dataflow);
     }
 
     void addLate(SourcePartition partition, RecordCursor record, long timeNanos) {
         context.addToMetric(TaskMetric.LATE_RECORDS, 1);
-        LogPartition target = context.host()
-                .getNamespace()
-                .getLatePartition(context.dataflow().table());
+        LogPartition target = context.host().getNamespace().getLatePartition(input.table());
         addRecord(target, partition, record, "late", "event time " + formatTime(timeNanos) + " is below the watermark");
     }
 
     void addRejected(SourcePartition partition, RecordCursor record, RecordClassifier.Kind kind, String detail) {
         context.addToMetric(TaskMetric.REJECTED_RECORDS, 1);
-        LogPartition target = context.host()
-                .getNamespace()
-                .getRejectedPartition(context.dataflow().table());
+        LogPartition target = context.host().getNamespace().getRejectedPartition(input.table());
         addRecord(target, partition, record, kind.toReason(), detail);
     }
 
@@ -61,18 +69,21 @@ final class SideOutputs {
                 copyBytes(record.getValue()));
         ByteWriter encoded = new ByteWriter();
         EncodedRecords.appendRecord(encoded, null, JSON.encodeValue(value));
-        sink.addSideOutput(partition.getIndex(), record.getOffset(), new RecordChunk(target, encoded.toSlice()));
+        sink.addSideOutput(
+                input.toPartitionId(partition.getIndex()),
+                record.getOffset(),
+                new RecordChunk(target, encoded.toSlice()));
     }
 
     private boolean isOwned(int partition, long offset) {
-        boolean covered = context.dataflow()
-                .findSideOutputRange(partition)
-                .filter(range -> range.contains(offset))
-                .isPresent();
-        return covered
+        return dataflow.getOwnedOffsets(input.table(), partition).contains(offset)
                 && stream.committedSideOutputs().getOrDefault(partition, List.of()).stream()
                         .noneMatch(committed -> committed.contains(offset))
-                && offset >= context.generation().recovery().sideOutputOffsets().getOrDefault(partition, 0L);
+                && offset
+                        >= context.generation()
+                                .recovery()
+                                .sideOutputOffsets()
+                                .getOrDefault(input.toPartitionId(partition), 0L);
     }
 
     private static String formatTime(long timeNanos) {

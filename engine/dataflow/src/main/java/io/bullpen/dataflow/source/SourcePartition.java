@@ -16,6 +16,7 @@ import java.util.List;
 
 /** The read offset and the watermark of one source partition. */
 final class SourcePartition {
+    private final String table;
     private final int index;
     private final PartitionWatermark watermark;
     private final PartitionMonitor monitor;
@@ -33,6 +34,7 @@ final class SourcePartition {
     private record Segment(SourcePoint start, long maxTimeNanos) {}
 
     SourcePartition(StreamTable table, SourcePoint start, long nowMillis) {
+        this.table = table.name();
         index = start.partition();
         nextOffset = start.offset();
         endOffset = start.offset();
@@ -115,6 +117,7 @@ final class SourcePartition {
         long nowMillis = clock.getElapsedMillis();
         monitor.addSample(getPoint(), nowMillis);
         return new TaskStatus.PartitionStatus(
+                table,
                 index,
                 nextOffset,
                 endOffset,

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.source;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -24,13 +25,12 @@ import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.statistics.RowSampler;
 import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a task's source partitions, maintains their watermarks, and puts the accepted rows in a {@link RowBuffer}. */
-public final class SourceReader {
+/** Fetches a task's partitions of one stream, maintains their watermarks, and puts the accepted rows in a {@link RowBuffer}. */
+final class SourceReader {
     private static final int FETCH_WAIT_MILLIS = 50;
 
     /** The records of a fetch beyond this many times its requested bytes are fetched again later. */
@@ -39,6 +39,7 @@ public final class SourceReader {
     private static final int BUFFER_CHECK_BYTES = 1 << 18;
 
     private final TaskContext context;
+    private final DataflowInput input;
     private final StreamEntry stream;
     private final TransactionalSink sink;
     private final Runnable progressListener;
@@ -60,17 +61,26 @@ public final class SourceReader {
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
 
-    public SourceReader(TaskContext context, StreamEntry stream, TransactionalSink sink, Runnable progressListener) {
+    SourceReader(
+            TaskContext context,
+            DataflowInput input,
+            StreamEntry stream,
+            TransactionalSink sink,
+            Runnable progressListener) {
         this.context = context;
+        this.input = input;
         this.stream = stream;
         this.sink = sink;
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
         sequences = SequenceLayout.of(stream.table());
-        sideOutputs = new SideOutputs(context, stream, sink);
-        truncationGuard =
-                new TruncationGuard(stream.table().topic(), context.generation().recovery());
-        buffer = new RowBuffer(stream.table(), context.getSettings());
+        sideOutputs = new SideOutputs(context, input, stream, sink);
+        truncationGuard = new TruncationGuard(
+                stream.table().topic(), input, context.generation().recovery());
+        buffer = new RowBuffer(
+                stream.table(),
+                context.getSettings(),
+                context.dataflow().listTables().size());
         context.scope().addCloseAction(buffer::close);
         sampler = new RowSampler(
                 stream.table(),
@@ -81,25 +91,26 @@ public final class SourceReader {
                 .schedulePeriodically(
                         SampleReport.INTERVAL_MILLIS,
                         () -> sampler.takeReport()
-                                .ifPresent(report -> context.host().reportSample(context.id(), report)));
-        Map<Integer, SourcePoint> replayPoints = new HashMap<>();
-        context.getCheckpoint().replayPoints().forEach(point -> replayPoints.put(point.partition(), point));
+                                .ifPresent(report -> context.host().reportSample(context.id(), input.table(), report)));
+        List<SourcePoint> replayPoints =
+                input.selectPoints(context.getCheckpoint().replayPoints());
         for (int index = 0; index < stream.partitionCount(); index++) {
             if (stream.getReaderTask(index, context.getTaskCount())
                     == context.id().index()) {
-                SourcePoint start = replayPoints.getOrDefault(index, new SourcePoint(index, 0, Long.MIN_VALUE));
+                SourcePoint start = SourcePoint.selectPoint(replayPoints, index);
                 partitions.add(new SourcePartition(
                         stream.table(), start, context.scope().getElapsedMillis()));
             }
         }
     }
 
-    public RowBuffer getBuffer() {
+    RowBuffer getBuffer() {
         return buffer;
     }
 
-    public void onCatalog(Catalog catalog) {
+    void onCatalog(Catalog catalog) {
         catalogVersion = catalog.version();
+        sideOutputs.onCatalog(catalog);
         partitions.forEach(partition -> partition.onCatalog(catalog));
         SchemaHistory history = catalog.getStream(stream.table().name()).schemaHistory();
         if (!history.equals(classifier.getHistory())) {
@@ -113,13 +124,11 @@ public final class SourceReader {
         }
     }
 
-    /** Consumes no record until the catalog is newer than {@code version}. */
-    public void holdRecords(long version) {
+    void holdRecords(long version) {
         heldVersion = Math.max(heldVersion, version);
     }
 
-    /** Returns the lowest partition watermark, or {@code Long.MAX_VALUE} if this task reads no partition. */
-    public long getWatermarkNanos() {
+    long getWatermarkNanos() {
         return partitions.stream()
                 .mapToLong(partition ->
                         truncationGuard.limitWatermark(partition.getIndex(), partition.getWatermarkNanos()))
@@ -127,18 +136,17 @@ public final class SourceReader {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Returns where each partition must be read from to find every row at or above {@code released}. */
-    public List<SourcePoint> advanceReplayPoints(Position released) {
-        return partitions.stream()
+    List<SourcePoint> advanceReplayPoints(Position released) {
+        return input.qualifyPoints(partitions.stream()
                 .map(partition -> partition.advanceReplayPoint(released))
-                .toList();
+                .toList());
     }
 
-    public long getFetchWaitMillis() {
+    long getFetchWaitMillis() {
         return fetching && heldFetch == null ? context.scope().getElapsedMillis() - fetchStartMillis : 0;
     }
 
-    public List<TaskStatus.PartitionStatus> sampleStatus() {
+    List<TaskStatus.PartitionStatus> sampleStatus() {
 
         return partitions.stream()
                 .map(partition -> partition.sampleStatus(context.scope()))
@@ -146,7 +154,7 @@ public final class SourceReader {
     }
 
     /** Fetches the partitions that the next steps need. The others are ahead, and their backlog stays in the log. */
-    public void tryFetch() {
+    void tryFetch() {
         if (fetching || sink.isFull()) {
             return;
         }
@@ -184,9 +192,11 @@ public final class SourceReader {
                 context.host().getLog(),
                 new ArchiveTopic(context.host()
                         .getNamespace()
-                        .getArchiveTopic(context.id().dataflowId())));
+                        .getArchiveTopic(context.id().dataflowId())),
+                input);
         context.scope().addCloseAction(reader::close);
-        Map<Integer, ReadPosition> inherited = context.generation().recovery().readPositions();
+        Map<Integer, ReadPosition> inherited =
+                input.selectValues(context.generation().recovery().readPositions());
         List<PartitionFetch> requests = partitions.stream()
                 .map(partition -> createFetch(
                         partition, inherited.getOrDefault(partition.getIndex(), partition.getReadPosition()), 1))
@@ -266,7 +276,7 @@ public final class SourceReader {
         consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : consumed;
         boolean newEpoch = truncationGuard.admitFetch(start, consumed);
         partition.finishFetch(start, maxFetchedTimeNanos, consumed);
-        sink.setReadPosition(partition.getIndex(), partition.getReadPosition());
+        sink.setReadPosition(input.toPartitionId(partition.getIndex()), partition.getReadPosition());
         if (newEpoch) {
             int epoch = fetched.lastLeaderEpoch();
             var _ = sink.requireReadPositions()

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
@@ -27,9 +28,10 @@ final class TruncationGuard {
     private final Map<Integer, Integer> lastEpochsByPartition = new HashMap<>();
     private final Map<Integer, Long> heldWatermarksByPartition = new HashMap<>();
 
-    TruncationGuard(String topic, Generation.Recovery recovery) {
+    TruncationGuard(String topic, DataflowInput input, Generation.Recovery recovery) {
         this.topic = topic;
-        recovery.readPositions().forEach((partition, read) -> lastEpochsByPartition.put(partition, read.leaderEpoch()));
+        input.selectValues(recovery.readPositions())
+                .forEach((partition, read) -> lastEpochsByPartition.put(partition, read.leaderEpoch()));
         committed = recovery.outputs().positions().stream()
                 .filter(position -> position.isAbove(recovery.checkpoint().position()))
                 .reduce(Position.BEGINNING, Position::max);

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointSchedule;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
@@ -121,7 +122,8 @@ public final class Sequencer {
                 .toList());
         checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
         spanBudget.setEnabled(requirements.hasOverlappingWindows());
-        requiresWholeTimestamps = requirements.requiresWholeTimestamps();
+        requiresWholeTimestamps =
+                requirements.requiresWholeTimestamps() || dataflow.listTables().size() > 1;
         tryStartStep();
     }
 
@@ -209,8 +211,13 @@ public final class Sequencer {
     /** A cut since the last checkpoint limits the interval, because statements wait for dropped queries to be removed. */
     private long getCheckpointIntervalMillis(Position end) {
         long defaultMillis = settings.checkpointIntervalMillis();
-        Long optionNanos = catalog.getStream(dataflow.table()).timing().checkpointIntervalNanos();
-        long intervalMillis = optionNanos == null ? defaultMillis : TimeUnit.NANOSECONDS.toMillis(optionNanos);
+        long intervalMillis = catalog.listStreams(dataflow).stream()
+                .map(StreamEntry::timing)
+                .mapToLong(timing -> timing.checkpointIntervalNanos() == null
+                        ? defaultMillis
+                        : TimeUnit.NANOSECONDS.toMillis(timing.checkpointIntervalNanos()))
+                .min()
+                .orElseThrow();
         Long lastCutNanos = cutTimes.floor(end.timeNanos());
         boolean passedCut =
                 lastCutNanos != null && lastCutNanos > checkpoints.getPosition().timeNanos();

@@ -14,7 +14,7 @@ import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.sink.TransactionalSink;
-import io.bullpen.dataflow.source.SourceReader;
+import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Scope;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class StepRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
     private final TaskContext context;
-    private final SourceReader reader;
+    private final SourceReaders readers;
     private final TransactionalSink sink;
     private final CheckpointStore store;
     private final Runnable progressListener;
@@ -55,13 +55,13 @@ public final class StepRunner {
     public StepRunner(
             TaskContext context,
             Catalog catalog,
-            SourceReader reader,
+            SourceReaders readers,
             TransactionalSink sink,
             CheckpointStore store,
             Runnable progressListener) {
         this.context = context;
         this.catalog = catalog;
-        this.reader = reader;
+        this.readers = readers;
         this.sink = sink;
         this.store = store;
         this.progressListener = progressListener;
@@ -197,8 +197,8 @@ public final class StepRunner {
         TaskGraph.StageOutput output;
         if (stage == 0) {
             output = currentGraph.runSourceStage(
-                    step.getInterval(), reader.getBuffer().releaseRows(step.getInterval()));
-            step.setReplayPoints(reader.advanceReplayPoints(step.getInterval().end()));
+                    step.getInterval(), readers.releaseRows(step.getInterval()).getFirst());
+            step.setReplayPoints(readers.advanceReplayPoints(step.getInterval().end()));
         } else {
             output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());
         }

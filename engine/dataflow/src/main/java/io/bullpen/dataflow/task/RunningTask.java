@@ -15,7 +15,7 @@ import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.sink.CommitSchedule;
 import io.bullpen.dataflow.sink.TransactionalSink;
-import io.bullpen.dataflow.source.SourceReader;
+import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.dataflow.step.ProgressReporter;
 import io.bullpen.dataflow.step.RowBudget;
 import io.bullpen.dataflow.step.Sequencer;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class RunningTask {
     private final TaskContext context;
     private final TransactionalSink sink;
-    private final SourceReader reader;
+    private final SourceReaders readers;
     private final StepRunner runner;
     private final CheckpointCollector checkpoints;
     private final @Nullable Sequencer sequencer;
@@ -55,8 +55,8 @@ final class RunningTask {
                 2 * context.getSettings().maxStepBytes(),
                 new CommitSchedule(context.getSettings().latencyTargetMillis(), context.getStepIntervalMillis()),
                 this::onProgress);
-        reader = new SourceReader(context, catalog.getStream(context.dataflow().table()), sink, this::onProgress);
-        runner = new StepRunner(context, catalog, reader, sink, store, this::onProgress);
+        readers = new SourceReaders(context, catalog, sink, this::onProgress);
+        runner = new StepRunner(context, catalog, readers, sink, store, this::onProgress);
         CheckpointTimer timer = new CheckpointTimer(context.scope(), start);
         checkpoints = new CheckpointCollector(context.links(), context.scope(), store, timer);
         sequencer = context.links().isSequencerTask()
@@ -89,7 +89,7 @@ final class RunningTask {
     void onCatalog(Catalog catalog) {
         sink.onCatalog(catalog);
         runner.onCatalog(catalog);
-        reader.onCatalog(catalog);
+        readers.onCatalog(catalog);
         if (sequencer != null) {
             sequencer.onCatalog(catalog);
         }
@@ -109,7 +109,7 @@ final class RunningTask {
                 context.links().sendToChildren(start);
                 announcedStep = start.step();
                 rowBudget = start.nextRowBudget();
-                reader.getBuffer().onStepAnnounced(start.end());
+                readers.onStepAnnounced(start.end());
                 runner.onStepStart(start);
                 onProgress();
             }
@@ -118,13 +118,13 @@ final class RunningTask {
 
     long hold(long version, boolean includeReader) {
         if (includeReader) {
-            reader.holdRecords(version);
+            readers.holdRecords(version);
         }
         return sequencer == null ? Long.MIN_VALUE : sequencer.holdSteps(version);
     }
 
     List<TaskStatus.PartitionStatus> samplePartitions() {
-        return reader.sampleStatus();
+        return readers.sampleStatus();
     }
 
     void requestCheckpoint() {
@@ -140,10 +140,10 @@ final class RunningTask {
         Map<TaskMetric, Long> metrics = new EnumMap<>(context.metrics());
         metrics.putAll(sink.getMetrics());
         metrics.putAll(context.links().getMetrics());
-        metrics.put(TaskMetric.FETCH_WAIT_MILLIS, reader.getFetchWaitMillis());
+        metrics.put(TaskMetric.FETCH_WAIT_MILLIS, readers.getFetchWaitMillis());
         metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
-        metrics.put(TaskMetric.BUFFERED_BYTES, reader.getBuffer().getBufferedBytes());
-        metrics.put(TaskMetric.SPILLED_BYTES, reader.getBuffer().getSpilledBytes());
+        metrics.put(TaskMetric.BUFFERED_BYTES, readers.getBufferedBytes());
+        metrics.put(TaskMetric.SPILLED_BYTES, readers.getSpilledBytes());
         metrics.put(TaskMetric.UNCOMMITTED_BYTES, sink.getUncommittedBytes());
         metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
         metrics.put(TaskMetric.STATE_LIMIT_BYTES, stateMonitor.measureLimitBytes());
@@ -155,7 +155,7 @@ final class RunningTask {
                 id.generation(),
                 id.index(),
                 sink.getCommittedPosition().timeNanos(),
-                reader.sampleStatus(),
+                readers.sampleStatus(),
                 sink.getCommittedRowCounts(),
                 sink.listRecentErrors(),
                 metrics,
@@ -164,11 +164,11 @@ final class RunningTask {
     }
 
     private void onProgress() {
-        long bufferedBytes = reader.getBuffer().getBufferedBytes();
+        long bufferedBytes = readers.getBufferedBytes();
         context.pages().getReservation().addBytes(bufferedBytes - reservedRowBytes);
         reservedRowBytes = bufferedBytes;
-        Position watermark = Position.atTime(reader.getWatermarkNanos());
-        Position rowLimit = reader.getBuffer().findLimit(rowBudget);
+        Position watermark = Position.atTime(readers.getWatermarkNanos());
+        Position rowLimit = readers.findLimit(rowBudget);
         if (!sink.isFull()) {
             creditedStep = runner.getFinishedStep();
         }
@@ -178,8 +178,8 @@ final class RunningTask {
                 watermark.isAbove(rowLimit),
                 creditedStep,
                 runner.getFinishedStepBytes(),
-                reader.getBuffer().findFirstTimeNanos());
+                readers.findFirstTimeNanos());
         reporter.onProgress(context.id().index(), progress);
-        reader.tryFetch();
+        readers.tryFetch();
     }
 }

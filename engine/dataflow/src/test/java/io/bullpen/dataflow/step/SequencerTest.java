@@ -163,8 +163,7 @@ class SequencerTest {
     }
 
     private void startSequencer(Position... committedPositions) {
-        DataflowEntry created =
-                new DataflowEntry(DATAFLOW_ID, "t", 0, List.of(), Map.of(), true, List.of(), null, null);
+        DataflowEntry created = new DataflowEntry(DATAFLOW_ID, List.of("t"), 0, List.of(), true);
         var recovery = new Generation.Recovery(
                 1,
                 created.proposeGeneration().recovery().checkpoint(),

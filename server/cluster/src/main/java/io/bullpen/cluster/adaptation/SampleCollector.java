@@ -9,11 +9,11 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.cost.RecentRows;
 import io.bullpen.statistics.SampleReport;
 import io.bullpen.statistics.SampleWindow;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Merges the samples that readers send to the leader. It belongs to the coordinator's thread. */
@@ -24,8 +24,10 @@ public final class SampleCollector {
     private final Supplier<Catalog> catalog;
     private final StatisticsStore statistics;
     private final Scope term;
-    private final Set<Integer> changedDataflowIds = new TreeSet<>();
-    private final SortedMap<Integer, SampleWindow> windowsByDataflow = new TreeMap<>();
+    private final Set<Source> changedSources = new HashSet<>();
+    private final Map<Source, SampleWindow> windowsBySource = new LinkedHashMap<>();
+
+    private record Source(int dataflowId, String table) {}
 
     public SampleCollector(Supplier<Catalog> catalog, StatisticsStore statistics, Scope term) {
         this.catalog = catalog;
@@ -43,10 +45,10 @@ public final class SampleCollector {
         DataflowEntry dataflow = current.dataflows().get(sample.dataflowId());
         // An earlier generation may have had fewer columns.
         if (dataflow != null && current.isActive(dataflow.id(), sample.generation())) {
-            StreamTable table = current.getStream(dataflow.table()).table();
-            windowsByDataflow
+            StreamTable table = current.getStream(sample.table()).table();
+            windowsBySource
                     .compute(
-                            dataflow.id(),
+                            new Source(dataflow.id(), sample.table()),
                             (_, window) -> window != null && window.getTable().equals(table)
                                     ? window
                                     : new SampleWindow(table))
@@ -56,15 +58,15 @@ public final class SampleCollector {
 
     /** Returns the sampled rows of a dataflow, unless it has none with the columns of {@code table}. */
     Optional<RecentRows> findRecentRows(int dataflowId, StreamTable table) {
-        SampleWindow window = windowsByDataflow.get(dataflowId);
+        SampleWindow window = windowsBySource.get(new Source(dataflowId, table.name()));
         return window != null && window.getTable().equals(table) ? Optional.of(window) : Optional.empty();
     }
 
     private void closeIntervals() {
-        windowsByDataflow.keySet().retainAll(catalog.get().dataflows().keySet());
-        windowsByDataflow.forEach((dataflowId, window) -> {
+        windowsBySource.keySet().removeIf(source -> !catalog.get().dataflows().containsKey(source.dataflowId()));
+        windowsBySource.forEach((source, window) -> {
             if (window.closeInterval()) {
-                changedDataflowIds.add(dataflowId);
+                changedSources.add(source);
             }
         });
     }
@@ -72,12 +74,12 @@ public final class SampleCollector {
     private void publishSamples() {
         Catalog current = catalog.get();
         statistics.retainTables(current.streams().keySet());
-        windowsByDataflow.forEach((dataflowId, window) -> {
-            DataflowEntry dataflow = current.dataflows().get(dataflowId);
-            if (dataflow != null && dataflow.primary() && changedDataflowIds.contains(dataflowId)) {
-                statistics.putSample(current.getStream(dataflow.table()), window.createSample(), term.getEpochMillis());
+        windowsBySource.forEach((source, window) -> {
+            DataflowEntry dataflow = current.dataflows().get(source.dataflowId());
+            if (dataflow != null && dataflow.primary() && changedSources.contains(source)) {
+                statistics.putSample(current.getStream(source.table()), window.createSample(), term.getEpochMillis());
             }
         });
-        changedDataflowIds.clear();
+        changedSources.clear();
     }
 }

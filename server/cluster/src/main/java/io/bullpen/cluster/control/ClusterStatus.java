@@ -110,10 +110,25 @@ public record ClusterStatus(
                         () -> new ReplayMark(dataflow.id(), restored.position().timeNanos(), restored.replayPoints()));
     }
 
-    /** Returns the marks of the start and of the last checkpoint of {@code dataflow}. */
-    public List<ReplayMark> listMarks(DataflowEntry dataflow) {
-        return List.of(
-                new ReplayMark(dataflow.id(), dataflow.startNanos(), dataflow.startPoints()), findCheckpoint(dataflow));
+    /** Returns the part of {@link #findCheckpoint(DataflowEntry)} in stream {@code table}. */
+    public ReplayMark findCheckpoint(DataflowEntry dataflow, String table) {
+        return dataflow.getInput(table).selectMark(findCheckpoint(dataflow));
+    }
+
+    /** Returns the marks of the start and of the last checkpoint of {@code dataflow} in stream {@code table}. */
+    public List<ReplayMark> listMarks(DataflowEntry dataflow, String table) {
+        ReplayMark start = new ReplayMark(dataflow.id(), dataflow.startNanos(), dataflow.startPoints());
+        return dataflow.isSideOutputPass()
+                ? List.of()
+                : List.of(dataflow.getInput(table).selectMark(start), findCheckpoint(dataflow, table));
+    }
+
+    /** Returns the reports of the readers of {@code dataflow} for stream {@code table}. */
+    public List<TaskStatus.PartitionStatus> listPartitions(DataflowEntry dataflow, String table) {
+        return listTasks(dataflow).stream()
+                .flatMap(task -> task.partitions().stream())
+                .filter(partition -> partition.table().equals(table))
+                .toList();
     }
 
     /** One worker, with the tasks of its last heartbeat. */

@@ -23,6 +23,7 @@ import io.bullpen.cluster.source.ArrivalRecorder;
 import io.bullpen.cluster.source.IdleMonitor;
 import io.bullpen.cluster.source.MarkRecorder;
 import io.bullpen.cluster.source.SchemaRecorder;
+import io.bullpen.cluster.source.SideOutputMover;
 import io.bullpen.cluster.source.SourceArchiver;
 import io.bullpen.cluster.source.TopicMonitor;
 import io.bullpen.cluster.storage.CatalogCompactor;
@@ -222,6 +223,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new StrategyAdapter(this, newTerm, planningThread).start();
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();
+        new SideOutputMover(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
         new ArrivalRecorder(this, environment.log(), newTerm).start();
         new SchemaRecorder(this, environment.log().getRegistryTransport(), newTerm).start();

@@ -135,7 +135,7 @@ final class HoldProtocol {
                 .filter(dataflow -> switch (hold) {
                     case ClusterControl.Hold.Nothing _ -> false;
                     case ClusterControl.Hold.Steps steps -> steps.selector().test(dataflow);
-                    case ClusterControl.Hold.Readers readers -> readers.table().equals(dataflow.table());
+                    case ClusterControl.Hold.Readers readers -> dataflow.readsStream(readers.table());
                 })
                 .toList();
     }

@@ -6,6 +6,7 @@ import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
+import io.bullpen.catalog.OffsetSet;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.cluster.adaptation.LatencyMonitor;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges each catch-up dataflow into the primary dataflow of its stream, one at a time.
+ * Merges each catch-up dataflow into the primary dataflow of its streams, one at a time.
  *
  * <ol>
  *   <li>Under a hold of both, it records a pending {@link Merge} at the position of the one that is ahead.
@@ -98,7 +99,10 @@ public final class DataflowMerger {
     }
 
     private boolean canMerge(DataflowEntry source, DataflowEntry primary) {
-        if (source.primary() || !primary.primary() || !source.table().equals(primary.table())) {
+        if (source.primary()
+                || !primary.primary()
+                || source.isSideOutputPass()
+                || !source.listTables().equals(primary.listTables())) {
             return false;
         }
         ClusterStatus status = control.getStatus();
@@ -121,10 +125,7 @@ public final class DataflowMerger {
 
     private static boolean hasCommittedSideOutputs(DataflowEntry source, ReplayMark checkpoint) {
         return source.sideOutputRanges().entrySet().stream()
-                .allMatch(range -> checkpoint
-                        .findPoint(range.getKey())
-                        .filter(point -> point.offset() >= range.getValue().end())
-                        .isPresent());
+                .allMatch(ranges -> checkpoint.getOffset(ranges.getKey()) >= new OffsetSet(ranges.getValue()).getEnd());
     }
 
     private CompletableFuture<?> proposeMerge(int sourceId, int primaryId) {

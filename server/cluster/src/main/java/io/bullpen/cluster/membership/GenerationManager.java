@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SlotChanges;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
@@ -66,8 +67,14 @@ public final class GenerationManager {
         }
         ClusterStatus status = membership.sampleStatus();
         List<CatalogChange> changes = new ArrayList<>();
-        catalog.dataflows()
-                .forEach((id, dataflow) -> changes.addAll(getDataflow(id).pollChanges(catalog, dataflow, status)));
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            ManagedDataflow managed = getDataflow(dataflow.id());
+            changes.addAll(managed.pollChanges(catalog, dataflow, status));
+            // A removal replaces stream entries and takes IDs, so the next one needs the resulting catalog.
+            if (managed.removed) {
+                break;
+            }
+        }
         return changes;
     }
 
@@ -164,9 +171,7 @@ public final class GenerationManager {
                 removed = true;
                 DataflowEntry stopped = dataflow.withGeneration(
                         new Generation(generation.number(), true, List.of(), prepared.recovery()));
-                return List.of(
-                        catalog.getStream(dataflow.table()).withSideOutputsOf(stopped),
-                        new CatalogChange.RemoveDataflow(dataflow.id()));
+                return SideOutputOwnership.listRemoval(catalog, stopped, catalog.nextId());
             }
             return generation.tasks().stream().anyMatch(membership::isAwaited)
                     ? List.of()

@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 public record GenerationWriters(LogService log, Namespace namespace) {
     /** Afterwards the position topic describes exactly the output that {@code dataflow} has committed. */
     CompletableFuture<Void> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
-        Stream<String> sharedTopics = Stream.of(
-                        namespace.getPositionPartition(),
-                        namespace.getErrorPartition(),
-                        namespace.getLatePartition(dataflow.table()),
-                        namespace.getRejectedPartition(dataflow.table()))
+        Stream<String> sharedTopics = Stream.concat(
+                        Stream.of(namespace.getPositionPartition(), namespace.getErrorPartition()),
+                        dataflow.listTables().stream()
+                                .flatMap(table -> Stream.of(
+                                        namespace.getLatePartition(table), namespace.getRejectedPartition(table))))
                 .map(LogPartition::topic);
         Stream<String> resultTopics =
                 catalog.listQueries(dataflow.id()).stream().map(QueryEntry::topic);

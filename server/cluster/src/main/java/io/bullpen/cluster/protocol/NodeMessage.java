@@ -46,7 +46,7 @@ public sealed interface NodeMessage {
     record CheckpointRequest(TaskId task) implements NodeMessage {}
 
     /** Carries a sample of one task's source rows to the leader. */
-    record ReaderSample(int dataflowId, int generation, SampleReport report) implements NodeMessage {}
+    record ReaderSample(int dataflowId, int generation, String table, SampleReport report) implements NodeMessage {}
 
     /** Asks a task for the counters of a query's operators. */
     record ProfileRequest(long requestId, TaskId task, int queryId, String replyAddress) implements NodeMessage {}

@@ -5,7 +5,6 @@ import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.ReadFrontier;
-import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.BoundRequest;
@@ -48,10 +47,10 @@ public final class ArrivalRecorder {
             Catalog catalog = control.getCatalog();
             updatesByTable.values().removeIf(CompletableFuture::isDone);
             catalog.dataflows().values().stream()
-                    .filter(dataflow -> control.getStatus().listTasks(dataflow).stream()
-                            .flatMap(task -> task.partitions().stream())
-                            .anyMatch(reader -> isWaiting(catalog, dataflow.table(), reader)))
-                    .map(dataflow -> catalog.getStream(dataflow.table()).table())
+                    .flatMap(dataflow -> control.getStatus().listTasks(dataflow).stream())
+                    .flatMap(task -> task.partitions().stream())
+                    .filter(reader -> isWaiting(catalog, reader))
+                    .map(reader -> catalog.getStream(reader.table()).table())
                     .filter(table -> !updatesByTable.containsKey(table))
                     .forEachOrdered(table -> updatesByTable.put(table, recordBounds(table)));
         });
@@ -66,6 +65,7 @@ public final class ArrivalRecorder {
                     Map<Integer, List<TaskStatus.PartitionStatus>> readersByPartition = replies.stream()
                             .filter(reply -> reply.catalogVersion() == catalog.version())
                             .flatMap(reply -> reply.partitions().stream())
+                            .filter(reader -> reader.table().equals(table.name()))
                             .sorted(Comparator.comparingLong(TaskStatus.PartitionStatus::nextOffset))
                             .collect(Collectors.groupingBy(TaskStatus.PartitionStatus::partition));
                     List<ArrivalBound> bounds = IntStream.range(0, offsets.size())
@@ -85,7 +85,7 @@ public final class ArrivalRecorder {
     private Optional<ArrivalBound> chooseBound(
             Catalog catalog, StreamTable table, List<TaskStatus.PartitionStatus> readers, long endOffset) {
         TaskStatus.PartitionStatus waiting = readers.stream()
-                .filter(reader -> reader.nextOffset() < endOffset && isWaiting(catalog, table.name(), reader))
+                .filter(reader -> reader.nextOffset() < endOffset && isWaiting(catalog, reader))
                 .findFirst()
                 .orElse(null);
         if (waiting == null) {
@@ -127,20 +127,17 @@ public final class ArrivalRecorder {
 
     /** Returns the lowest offset of {@code partition} that a recovery would read. */
     private long findReplayOffset(Catalog catalog, String table, int partition) {
-        return catalog.dataflows().values().stream()
-                .filter(dataflow -> dataflow.table().equals(table) && dataflow.error() == null)
-                .mapToLong(dataflow -> control.getStatus()
-                        .findCheckpoint(dataflow)
-                        .findPoint(partition)
-                        .map(SourcePoint::offset)
-                        .orElse(0L))
+        return catalog.listDataflows(table).stream()
+                .filter(dataflow -> dataflow.error() == null)
+                .mapToLong(dataflow ->
+                        control.getStatus().findCheckpoint(dataflow, table).getOffset(partition))
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
 
-    private static boolean isWaiting(Catalog catalog, String table, TaskStatus.PartitionStatus reader) {
+    private static boolean isWaiting(Catalog catalog, TaskStatus.PartitionStatus reader) {
         return reader.boundRequest() != null
-                && !ReadFrontier.of(catalog, table, reader.partition())
+                && !ReadFrontier.of(catalog, reader.table(), reader.partition())
                         .hasPassed(reader.nextOffset(), reader.watermarkNanos());
     }
 }

@@ -80,11 +80,9 @@ public final class IdleMonitor {
         StreamTable table = stream.table();
         List<Integer> dataflowIds = new ArrayList<>();
         List<TaskStatus.PartitionStatus> reports = new ArrayList<>();
-        for (DataflowEntry dataflow : control.getCatalog().dataflows().values()) {
-            if (dataflow.table().equals(table.name())) {
-                dataflowIds.add(dataflow.id());
-                control.getStatus().listTasks(dataflow).forEach(task -> reports.addAll(task.partitions()));
-            }
+        for (DataflowEntry dataflow : control.getCatalog().listDataflows(table.name())) {
+            dataflowIds.add(dataflow.id());
+            control.getStatus().listTasks(dataflow).forEach(task -> reports.addAll(task.partitions()));
         }
         List<SourcePoint> advances = partitions.computeAdvances(stream, offsets, reports);
         if (advances.isEmpty()) {

@@ -45,7 +45,7 @@ final class IdlePartitions {
         endsByPartition.clear();
     }
 
-    /** Returns the advances that are due, given the log's {@code offsets} and the {@code reports} of all readers. */
+    /** Returns the advances that are due, given the log's {@code offsets} and all {@code reports} of the stream's dataflows. */
     List<SourcePoint> computeAdvances(
             StreamEntry stream, List<OffsetRange> offsets, List<TaskStatus.PartitionStatus> reports) {
         long nowMillis = clock.getElapsedMillis();
@@ -76,7 +76,7 @@ final class IdlePartitions {
                 .filter(idle.negate())
                 .mapToLong(SourcePoint::watermarkNanos)
                 .min()
-                .orElseGet(() -> extrapolateWatermark(stream, reached, timeoutMillis));
+                .orElseGet(() -> extrapolateWatermark(stream, findHighestWatermark(reached, reports), timeoutMillis));
         List<SourcePoint> advances = reached.stream()
                 .filter(idle.and(point -> point.watermarkNanos() < targetNanos))
                 .map(point -> new SourcePoint(point.partition(), point.offset(), targetNanos))
@@ -87,8 +87,22 @@ final class IdlePartitions {
         return advances;
     }
 
+    /** A stream that has never had a watermark begins at the lowest one of the streams that wait for it. */
+    private static long findHighestWatermark(
+            Collection<SourcePoint> reached, List<TaskStatus.PartitionStatus> reports) {
+        long highestNanos =
+                reached.stream().mapToLong(SourcePoint::watermarkNanos).max().orElseThrow();
+        return highestNanos != Long.MIN_VALUE
+                ? highestNanos
+                : reports.stream()
+                        .mapToLong(TaskStatus.PartitionStatus::watermarkNanos)
+                        .filter(nanos -> nanos != Long.MIN_VALUE)
+                        .min()
+                        .orElse(Long.MIN_VALUE);
+    }
+
     /** Continues the highest watermark at wall-clock rate, but never makes a record of the current time late. */
-    private long extrapolateWatermark(StreamEntry stream, Collection<SourcePoint> reached, long timeoutMillis) {
+    private long extrapolateWatermark(StreamEntry stream, long highestNanos, long timeoutMillis) {
         long nowMillis = clock.getElapsedMillis();
         long idleSinceMillis = endsByPartition.values().stream()
                         .mapToLong(End::sinceMillis)
@@ -97,8 +111,7 @@ final class IdlePartitions {
                 + timeoutMillis;
         long elapsedMillis = nowMillis - Math.max(idleSinceMillis, lastAdvanceMillis);
         long intervalMillis = Math.min((nowMillis - idleSinceMillis) / IDLE_TIME_PER_INTERVAL, MAX_INTERVAL_MILLIS);
-        long highestNanos =
-                reached.stream().mapToLong(SourcePoint::watermarkNanos).max().orElseThrow();
+
         if (highestNanos == Long.MIN_VALUE || elapsedMillis < intervalMillis) {
             return Long.MIN_VALUE;
         }
@@ -112,6 +125,9 @@ final class IdlePartitions {
             StreamEntry stream, List<TaskStatus.PartitionStatus> reports) {
         SortedMap<Integer, SourcePoint> points = new TreeMap<>();
         for (TaskStatus.PartitionStatus report : reports) {
+            if (!report.table().equals(stream.table().name())) {
+                continue;
+            }
             long watermarkNanos = stream.computeWatermark(
                     new SourcePoint(report.partition(), report.nextOffset(), report.watermarkNanos()));
             points.merge(

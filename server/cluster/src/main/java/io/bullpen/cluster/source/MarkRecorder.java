@@ -36,13 +36,14 @@ public final class MarkRecorder {
         term.repeatWithDelay(POLL_MILLIS, () -> {
             Catalog catalog = control.getCatalog();
             return Futures.collectAll(catalog.dataflows().values().stream()
-                    .flatMap(dataflow -> recordDueMark(catalog.getStream(dataflow.table()), dataflow).stream())
+                    .flatMap(dataflow -> catalog.listStreams(dataflow).stream()
+                            .flatMap(stream -> recordDueMark(stream, dataflow).stream()))
                     .toList());
         });
     }
 
     private Optional<CompletableFuture<Catalog>> recordDueMark(StreamEntry stream, DataflowEntry dataflow) {
-        return control.getStatus().listMarks(dataflow).stream()
+        return control.getStatus().listMarks(dataflow, stream.table().name()).stream()
                 .filter(mark -> stream.marks().stream()
                         .noneMatch(recorded -> computeInterval(recorded) == computeInterval(mark)))
                 .findFirst()
@@ -62,9 +63,8 @@ public final class MarkRecorder {
 
     /** A replay can begin below the {@code retained} offsets, with the records in its dataflow's archive. */
     private List<Long> listFirstReadableOffsets(Catalog catalog, StreamTable table, List<OffsetRange> retained) {
-        List<ReplayMark> checkpoints = catalog.dataflows().values().stream()
-                .filter(dataflow -> dataflow.table().equals(table.name()))
-                .map(control.getStatus()::findCheckpoint)
+        List<ReplayMark> checkpoints = catalog.listDataflows(table.name()).stream()
+                .map(dataflow -> control.getStatus().findCheckpoint(dataflow, table.name()))
                 .toList();
         return IntStream.range(0, retained.size())
                 .mapToObj(partition -> checkpoints.stream()

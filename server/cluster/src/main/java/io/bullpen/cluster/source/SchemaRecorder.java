@@ -46,14 +46,15 @@ public final class SchemaRecorder {
         term.schedulePeriodically(POLL_MILLIS, () -> {
             Catalog catalog = control.getCatalog();
             for (DataflowEntry dataflow : catalog.dataflows().values()) {
-                StreamEntry stream = catalog.getStream(dataflow.table());
-                if (stream.table().format().usesRegistry() && !busyTables.contains(dataflow.table())) {
-                    serveReaders(
-                            stream,
-                            control.getStatus().listTasks(dataflow).stream()
-                                    .flatMap(task -> task.partitions().stream())
-                                    .filter(reader -> isWaiting(stream, reader))
-                                    .toList());
+                for (StreamEntry stream : catalog.listStreams(dataflow)) {
+                    String table = stream.table().name();
+                    if (stream.table().format().usesRegistry() && !busyTables.contains(table)) {
+                        serveReaders(
+                                stream,
+                                control.getStatus().listPartitions(dataflow, table).stream()
+                                        .filter(reader -> isWaiting(stream, reader))
+                                        .toList());
+                    }
                 }
             }
         });

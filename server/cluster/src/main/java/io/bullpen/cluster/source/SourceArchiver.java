@@ -2,7 +2,7 @@ package io.bullpen.cluster.source;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
@@ -14,6 +14,7 @@ import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.ArchiveWriter;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,13 +58,13 @@ public final class SourceArchiver {
     private final class DataflowArchive {
         private final int dataflowId;
         private final ArchiveTopic topic;
-        private final WaitingPartitions waitingPartitions = new WaitingPartitions();
+        private final Map<String, WaitingPartitions> waitingByTable = new HashMap<>();
         private @Nullable CompletableFuture<ArchiveWriter> writer;
         /** False once it is known that no earlier leader has created the topic. */
         private boolean mayExist = true;
 
         private boolean busy;
-        private long retentionMillis = -1;
+
         private long nextRefreshMillis = Long.MIN_VALUE;
 
         DataflowArchive(int dataflowId) {
@@ -105,41 +106,53 @@ public final class SourceArchiver {
             if (dataflow == null) {
                 return deleteArchive();
             }
-            StreamEntry stream = catalog.getStream(dataflow.table());
-            refreshRetention(stream);
+            refreshRetention(catalog.listStreams(dataflow));
             ClusterStatus status = control.getStatus();
-            List<Integer> partitions = waitingPartitions.observeStatus(
-                    dataflow, stream.partitionCount(), status, retentionMillis, term.getElapsedMillis());
-            if (dataflow.error() != null || !isCheckpointKnown(dataflow, status)) {
+            List<List<Integer>> partitionsByInput = catalog.listStreams(dataflow).stream()
+                    .map(stream -> getWaitingPartitions(stream)
+                            .observeStatus(dataflow, stream, status, term.getElapsedMillis()))
+                    .toList();
+            if (dataflow.error() != null || dataflow.isSideOutputPass() || !isCheckpointKnown(dataflow, status)) {
                 return CompletableFuture.completedFuture(false);
             }
-            if (writer == null && partitions.isEmpty()) {
+            if (writer == null && partitionsByInput.stream().allMatch(List::isEmpty)) {
                 return openIfPresent();
             }
             ReplayMark checkpoint = status.findCheckpoint(dataflow);
-            return openWriter()
-                    .thenCompose(archive -> archive.deleteBlocksBelow(checkpoint)
-                            .thenCompose(_ -> archive.copyRecords(stream, partitions, checkpoint)));
+            return openWriter().thenCompose(archive -> {
+                CompletableFuture<Boolean> hasBacklog =
+                        archive.deleteBlocksBelow(checkpoint).thenApply(_ -> false);
+                for (DataflowInput input : dataflow.listInputs()) {
+                    hasBacklog = hasBacklog.thenCompose(earlier -> archive.copyRecords(
+                                    input,
+                                    catalog.getStream(input.table()),
+                                    partitionsByInput.get(input.index()),
+                                    checkpoint)
+                            .thenApply(latest -> earlier || latest));
+                }
+                return hasBacklog;
+            });
         }
 
-        private void refreshRetention(StreamEntry stream) {
+        private WaitingPartitions getWaitingPartitions(StreamEntry stream) {
+            return waitingByTable.computeIfAbsent(stream.table().name(), _ -> new WaitingPartitions());
+        }
+
+        private void refreshRetention(List<StreamEntry> streams) {
             if (term.getElapsedMillis() >= nextRefreshMillis) {
                 nextRefreshMillis = term.getElapsedMillis() + RETENTION_REFRESH_MILLIS;
-                term.whenDone(
+                streams.forEach(stream -> term.whenDone(
                         log.describeTopic(stream.table().topic()),
-                        found -> found.ifPresent(source -> retentionMillis = source.retentionMillis()),
+                        found -> found.ifPresent(
+                                source -> getWaitingPartitions(stream).setRetention(source.retentionMillis())),
                         failure -> LOGGER.debug(
-                                "Cannot describe {}", stream.table().topic(), failure));
+                                "Cannot describe {}", stream.table().topic(), failure)));
             }
         }
 
         /** Until all tasks report, the known checkpoint is the one from which they started, which can be days old. */
         private static boolean isCheckpointKnown(DataflowEntry dataflow, ClusterStatus status) {
-            Generation generation = dataflow.generation();
-            return status.isRunning(dataflow)
-                    || (generation != null
-                            && generation.active()
-                            && generation.tasks().isEmpty());
+            return status.isRunning(dataflow) || dataflow.isStopped();
         }
 
         private CompletableFuture<Boolean> openIfPresent() {

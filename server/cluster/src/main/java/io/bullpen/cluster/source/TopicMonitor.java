@@ -40,7 +40,7 @@ public final class TopicMonitor {
                 .thenCompose(description -> description
                         .filter(topic -> hasGrown(stream, topic))
                         .map(topic -> control.recordAtCut(
-                                dataflow -> dataflow.table().equals(table),
+                                dataflow -> dataflow.readsStream(table),
                                 (catalog, cutNanos) -> addPartitions(catalog, table, topic, cutNanos)))
                         .orElseGet(() -> CompletableFuture.completedFuture(control.getCatalog())));
     }

@@ -2,6 +2,7 @@ package io.bullpen.cluster.source;
 
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.dataflow.protocol.TaskStatus;
@@ -13,7 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Finds the source partitions whose records one dataflow may need for longer than their retention. While steps run and
+ * Finds the partitions of a stream whose records one dataflow may need for longer than their retention. While steps run and
  * records arrive, the next checkpoint normally passes them.
  */
 final class WaitingPartitions {
@@ -23,16 +24,20 @@ final class WaitingPartitions {
     private final SampledValue committedNanos = new SampledValue();
     private List<TaskStatus.PartitionStatus> lastSample = List.of();
     private long sampledMillis;
+    private long retentionMillis = -1;
     private List<Integer> laggingPartitions = List.of();
 
-    /** Returns the partitions to archive. {@code retentionMillis} is that of the source, or -1 for no limit. */
-    List<Integer> observeStatus(
-            DataflowEntry dataflow, int partitionCount, ClusterStatus status, long retentionMillis, long nowMillis) {
-        List<TaskStatus.PartitionStatus> partitions = status.listTasks(dataflow).stream()
-                .flatMap(task -> task.partitions().stream())
-                .toList();
+    /** Takes the retention of the source, or -1 for no limit. */
+    void setRetention(long newRetentionMillis) {
+        retentionMillis = newRetentionMillis;
+    }
+
+    /** Returns the partitions to archive. */
+    List<Integer> observeStatus(DataflowEntry dataflow, StreamEntry stream, ClusterStatus status, long nowMillis) {
+        String table = stream.table().name();
+        List<TaskStatus.PartitionStatus> partitions = status.listPartitions(dataflow, table);
         if (lastSample.isEmpty() || (retentionMillis >= 0 && nowMillis - sampledMillis >= retentionMillis / 3)) {
-            sampleLag(partitions, status.findCheckpoint(dataflow), nowMillis);
+            sampleLag(partitions, status.findCheckpoint(dataflow, table), nowMillis);
         }
         SortedSet<Integer> waiting = new TreeSet<>(laggingPartitions);
         for (TaskStatus.PartitionStatus partition : partitions) {
@@ -44,7 +49,7 @@ final class WaitingPartitions {
             }
         }
         return committedNanos.measureAgeMillis(status.findCommittedNanos(dataflow), nowMillis) >= MIN_WAIT_MILLIS
-                ? IntStream.range(0, partitionCount).boxed().toList()
+                ? IntStream.range(0, stream.partitionCount()).boxed().toList()
                 : List.copyOf(waiting);
     }
 

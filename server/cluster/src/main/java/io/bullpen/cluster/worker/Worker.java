@@ -321,11 +321,12 @@ public final class Worker implements AutoCloseable {
         }
 
         @Override
-        public void reportSample(TaskId task, SampleReport report) {
+        public void reportSample(TaskId task, String table, SampleReport report) {
             LeaderEntry leader = catalogLog.getCatalog().leader();
             if (leader != null) {
                 environment.sendMessage(
-                        leader.address(), new NodeMessage.ReaderSample(task.dataflowId(), task.generation(), report));
+                        leader.address(),
+                        new NodeMessage.ReaderSample(task.dataflowId(), task.generation(), table, report));
             }
         }
 

@@ -111,16 +111,8 @@ class HoldProtocolTest {
                 Map.of(),
                 Map.of(),
                 RowCounts.ZERO);
-        return new DataflowEntry(
-                id,
-                table,
-                0,
-                List.of(),
-                Map.of(),
-                true,
-                List.of(),
-                new Generation(1, true, List.of(slot, slot), recovery),
-                null);
+        return new DataflowEntry(id, List.of(table), 0, List.of(), true)
+                .withGeneration(new Generation(1, true, List.of(slot, slot), recovery));
     }
 
     private CompletableFuture<OptionalLong> requestHold(ClusterControl.Hold hold) {

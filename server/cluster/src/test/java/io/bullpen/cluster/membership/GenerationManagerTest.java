@@ -163,7 +163,7 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
     }
 
     private static DataflowEntry createDataflow(int id) {
-        return new DataflowEntry(id, "t", 0, List.of(), Map.of(), id == 1, List.of(), null, null);
+        return new DataflowEntry(id, List.of("t"), 0, List.of(), id == 1);
     }
 
     /** Lets worker "a" report a failure of the current generation of dataflow 1. */

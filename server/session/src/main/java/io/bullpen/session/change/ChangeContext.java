@@ -91,12 +91,14 @@ record ChangeContext(
     /** Returns every known mark of stream {@code table}: the recorded ones, and those of its queries and dataflows. */
     List<ReplayMark> listMarks(String table) {
         List<ReplayMark> marks = new ArrayList<>(catalog.getStream(table).marks());
-        for (DataflowEntry dataflow : CatalogLookup.listDataflows(catalog, table)) {
-            marks.addAll(control.getStatus().listMarks(dataflow));
+        for (DataflowEntry dataflow : catalog.listDataflows(table)) {
+            marks.addAll(control.getStatus().listMarks(dataflow, table));
             catalog.listQueries(dataflow.id()).stream()
                     .filter(entry -> !entry.startPoints().isEmpty())
-                    .forEach(entry -> marks.add(
-                            new ReplayMark(dataflow.id(), entry.query().startNanos(), entry.startPoints())));
+                    .forEach(entry -> marks.add(new ReplayMark(
+                            dataflow.id(),
+                            entry.query().startNanos(),
+                            dataflow.getInput(table).selectPoints(entry.startPoints()))));
         }
         return marks;
     }

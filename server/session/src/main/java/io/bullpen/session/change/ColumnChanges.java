@@ -69,7 +69,7 @@ final class ColumnChanges {
             Catalog catalog, StreamTable table, SchemaHistory.ColumnAddition addition) {
         return Stream.concat(
                         Stream.of(new CatalogChange.AddColumns(table, addition)),
-                        CatalogLookup.listDataflows(catalog, table.name()).stream()
+                        catalog.listDataflows(table.name()).stream()
                                 .filter(dataflow -> dataflow.generation() != null
                                         && dataflow.generation().active())
                                 .map(dataflow -> new DataflowChange.ProposeGeneration().forDataflow(dataflow.id())))

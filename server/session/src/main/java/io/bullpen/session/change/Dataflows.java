@@ -2,50 +2,55 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.Futures;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.lookup.CatalogLookup;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/**
- * Creates and removes the dataflows of a stream so that exactly one of them commits the side outputs of each offset:
- * the primary dataflow from where it started, and a dataflow that reads history below that.
- */
+/** Creates and removes dataflows. */
 final class Dataflows {
     private Dataflows() {}
 
-    static Optional<DataflowEntry> findPrimary(Catalog catalog, String table) {
-        return CatalogLookup.listDataflows(catalog, table).stream()
-                .filter(DataflowEntry::primary)
-                .findFirst();
+    /** Returns a new dataflow for the streams of {@code plan}. {@code points} have partition IDs. */
+    static DataflowEntry createDataflow(
+            Catalog catalog, int id, LogicalPlan plan, long startNanos, List<SourcePoint> points) {
+        List<DataflowInput> inputs = DataflowInput.listInputs(plan);
+        List<String> tables = inputs.stream().map(DataflowInput::table).toList();
+        // A dataflow with a further stream may have failed because of that one.
+        catalog.dataflows().values().stream()
+                .filter(other -> !other.isSideOutputPass() && tables.containsAll(other.listTables()))
+                .forEach(Dataflows::checkHealthy);
+        // A partition that the catalog does not have yet joins later, with a recorded watermark.
+        List<SourcePoint> startPoints = inputs.stream()
+                .flatMap(input -> input.qualifyPoints(input.selectPoints(points)).stream()
+                        .limit(catalog.getStream(input.table()).partitionCount()))
+                .toList();
+        DataflowEntry dataflow = new DataflowEntry(
+                id,
+                tables,
+                startNanos,
+                startPoints,
+                CatalogLookup.findPrimary(catalog, plan).isEmpty());
+        for (String table : tables) {
+            dataflow = new SideOutputOwnership(catalog, table).assignOffsets(dataflow);
+        }
+        return dataflow;
     }
 
-    static DataflowEntry createDataflow(
-            Catalog catalog, int id, String table, long startNanos, List<SourcePoint> points) {
-        List<DataflowEntry> others = CatalogLookup.listDataflows(catalog, table);
-        others.forEach(Dataflows::checkHealthy);
-        boolean primary = findPrimary(catalog, table).isEmpty();
-        // A partition that the catalog does not have yet joins later, with a recorded watermark.
-        List<SourcePoint> startPoints =
-                points.stream().limit(catalog.getStream(table).partitionCount()).toList();
-        Map<Integer, OffsetRange> sideOutputRanges = new TreeMap<>();
-        for (SourcePoint point : startPoints) {
-            List<OffsetRange> covered = others.stream()
-                    .flatMap(other -> other.findSideOutputRange(point.partition()).stream())
-                    .toList();
-            OffsetRange range =
-                    primary ? findRangeAbove(covered, point.offset()) : findRangeBelow(covered, point.offset());
-            if (range.start() < range.end()) {
-                sideOutputRanges.put(point.partition(), range);
-            }
-        }
-        return new DataflowEntry(id, table, startNanos, startPoints, sideOutputRanges, primary, List.of(), null, null);
+    /** Returns the points that {@code finder} gives for each stream of {@code plan}, with partition IDs. */
+    static CompletableFuture<List<SourcePoint>> collectPoints(
+            LogicalPlan plan, Function<DataflowInput, CompletableFuture<List<SourcePoint>>> finder) {
+        return Futures.collectAll(DataflowInput.listInputs(plan).stream()
+                        .map(input -> finder.apply(input).thenApply(input::qualifyPoints))
+                        .toList())
+                .thenApply(points -> points.stream().flatMap(List::stream).toList());
     }
 
     static void checkHealthy(DataflowEntry dataflow) {
@@ -65,16 +70,5 @@ final class Dataflows {
             removed = removed.thenCompose(_ -> context.control().removeDataflow(dataflow.id(), _ -> true));
         }
         return removed;
-    }
-
-    private static OffsetRange findRangeAbove(List<OffsetRange> covered, long startOffset) {
-        return new OffsetRange(
-                covered.stream().mapToLong(OffsetRange::end).reduce(startOffset, Math::max), Long.MAX_VALUE);
-    }
-
-    private static OffsetRange findRangeBelow(List<OffsetRange> covered, long startOffset) {
-        return new OffsetRange(
-                startOffset,
-                covered.stream().mapToLong(OffsetRange::start).min().orElseThrow());
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
@@ -27,8 +28,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * {@code CREATE QUERY}: creates the result topic and starts the first version. Consecutive statements that start on one
- * stream at one time form a batch, whose topics are created concurrently, and which is one catalog transaction.
+ * {@code CREATE QUERY}: creates the result topic and starts the first version. Consecutive statements that start on the same
+ * streams at one time form a batch, whose topics are created concurrently, and which is one catalog transaction.
  */
 final class QueryCreation {
     /** Bounds how long other statements wait, and how long running queries wait for the new operators to be built. */
@@ -86,7 +87,7 @@ final class QueryCreation {
                         draft -> QueryReplacement.replaceQuery(context, existing, draft, tails), context.executor());
     }
 
-    /** Returns false if {@code statement} has another stream or start than the batch. */
+    /** Returns false if {@code statement} has other streams or another start than the batch. */
     private CompletableFuture<Boolean> tryAddQuery(Statement.CreateQuery statement) {
         TableChanges.checkNameIsFree(context.catalog(), statement.name());
         if (statement.options().findTopic() != null) {
@@ -121,7 +122,7 @@ final class QueryCreation {
                                 .equals(statement.options().findTopic()))
                 && Objects.equals(
                         earlier.options().startNanos(), statement.options().startNanos())
-                && earlier.plan().findStream().equals(plan.findStream());
+                && DataflowInput.listInputs(earlier.plan()).equals(DataflowInput.listInputs(plan));
     }
 
     /** Compares the strategies while the topic is created, because those are the two slow steps. */
@@ -134,9 +135,8 @@ final class QueryCreation {
     }
 
     private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan) {
-        CompletableFuture<?> sample = versions.isEmpty()
-                ? sampler.ensureSample(context.catalog(), plan.findStream().name())
-                : CompletableFuture.allOf();
+        CompletableFuture<?> sample =
+                versions.isEmpty() ? sampler.ensureSamples(context.catalog(), plan) : CompletableFuture.allOf();
         return sample.thenApplyAsync(
                 _ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan)
                         .addQueries(plannedQueries),

@@ -4,16 +4,20 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.LatestStart;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamTail;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,15 +29,20 @@ import java.util.function.Supplier;
 /** Chooses the start time and the dataflow that new query versions share, and records them. */
 final class QueryPlacement {
     private final ChangeContext context;
-    private final StreamEntry stream;
+    private final LogicalPlan plan;
+    private final List<StreamEntry> streams;
     private final List<QueryVersion> versions;
     private final int firstQueryId;
+
+    private record ScannedStream(LatestStart start, long latestNanos) {}
 
     QueryPlacement(ChangeContext context, List<QueryVersion> versions) {
         this.context = context;
         this.versions = versions;
-        stream = context.catalog()
-                .getStream(versions.getFirst().draft().plan().findStream().name());
+        plan = versions.getFirst().draft().plan();
+        streams = DataflowInput.listInputs(plan).stream()
+                .map(input -> context.catalog().getStream(input.table()))
+                .toList();
         firstQueryId = context.catalog().nextId();
         findPrimary().ifPresent(Dataflows::checkHealthy);
     }
@@ -44,22 +53,24 @@ final class QueryPlacement {
 
         Optional<DataflowEntry> primary = findPrimary();
         if (primary.isPresent()) {
-            return tails.apply(stream)
-                    .boundLatestNanos(context.catalog(), context.getNowNanos())
-                    .thenCombine(prerequisite, (latestNanos, _) -> latestNanos)
+            return mapStreams(stream -> tails.apply(stream).boundLatestNanos(context.catalog(), context.getNowNanos()))
+                    .thenCombine(prerequisite, (times, _) -> Collections.max(times))
                     .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
         }
-        return context.checkSourceTopic(stream)
-                .thenCombine(prerequisite, (topic, _) -> topic)
-                .thenCompose(topic -> context.log()
-                        .listOffsets(stream.table().topic())
-                        .thenComposeAsync(
-                                offsets -> startDataflowAtLatest(tails.apply(stream), topic, offsets),
-                                context.executor()));
+        return mapStreams(stream -> {
+                    StreamTail tail = tails.apply(stream);
+                    return context.checkSourceTopic(stream)
+                            .thenCombine(prerequisite, (topic, _) -> topic)
+                            .thenCompose(topic -> context.log()
+                                    .listOffsets(stream.table().topic())
+                                    .thenComposeAsync(
+                                            offsets -> scanStream(stream, tail, topic, offsets), context.executor()));
+                })
+                .thenCompose(this::startDataflowAtLatest);
     }
 
-    private CompletableFuture<Catalog> startDataflowAtLatest(
-            StreamTail tail, TopicDescription topic, List<OffsetRange> offsets) {
+    private CompletableFuture<ScannedStream> scanStream(
+            StreamEntry stream, StreamTail tail, TopicDescription topic, List<OffsetRange> offsets) {
         LatestStart start = new LatestStart(
                 context.log(),
                 context.executor(),
@@ -68,17 +79,27 @@ final class QueryPlacement {
                 topic,
                 offsets,
                 context.getNowNanos());
-        return start.scanLatestNanos()
-                .thenApply(latestNanos -> {
-                    tail.adoptScan(start);
-                    return CutTimes.roundUpToSecond(latestNanos);
-                })
-                .thenCompose(startNanos -> startNanos == Long.MIN_VALUE
-                        ? startFromMarks(startNanos, _ -> {})
-                        : start.findStartPoints(
-                                        startNanos,
-                                        context.listMarks(stream.table().name()))
-                                .thenCompose(points -> startDataflow(startNanos, points, start.getChanges())));
+        return start.scanLatestNanos().thenApply(latestNanos -> {
+            tail.adoptScan(start);
+            return new ScannedStream(start, latestNanos);
+        });
+    }
+
+    private CompletableFuture<Catalog> startDataflowAtLatest(List<ScannedStream> scans) {
+        long startNanos = CutTimes.roundUpToSecond(
+                scans.stream().mapToLong(ScannedStream::latestNanos).max().orElseThrow());
+        if (startNanos == Long.MIN_VALUE) {
+            return startFromMarks(startNanos, _ -> {});
+        }
+        List<CatalogChange> streamChanges = scans.stream()
+                .flatMap(scan -> scan.start().getChanges().stream())
+                .toList();
+        return Dataflows.collectPoints(
+                        plan,
+                        input -> scans.get(input.index())
+                                .start()
+                                .findStartPoints(startNanos, context.listMarks(input.table())))
+                .thenCompose(points -> startDataflow(startNanos, points, streamChanges));
     }
 
     /** Starts at {@code startNanos}, if necessary in a new dataflow at points that {@code pointCheck} accepts. */
@@ -89,8 +110,8 @@ final class QueryPlacement {
     /** Starts at {@code startNanos} in a dataflow that reads everything from {@code points}. */
     CompletableFuture<Catalog> startAtPoints(long startNanos, List<SourcePoint> points) {
         Predicate<DataflowEntry> readsAll = dataflow -> dataflow.startPoints().stream()
-                .allMatch(
-                        point -> point.offset() <= points.get(point.partition()).offset());
+                .allMatch(point -> point.offset()
+                        <= SourcePoint.selectPoint(points, point.partition()).offset());
         return continueUnlessRecorded(
                 tryJoinAny(startNanos, readsAll), () -> startDataflow(startNanos, points, List.of()));
     }
@@ -101,9 +122,9 @@ final class QueryPlacement {
      * Each attempt pauses a dataflow and costs a catalog transaction, so it omits those reported to have passed.
      */
     private CompletableFuture<Catalog> tryJoinAny(long startNanos, Predicate<DataflowEntry> eligible) {
-        CompletableFuture<Catalog> attempt = context.checkSourceTopic(stream).thenApply(_ -> context.catalog());
-        for (DataflowEntry dataflow :
-                CatalogLookup.listDataflows(context.catalog(), stream.table().name())) {
+        CompletableFuture<Catalog> attempt =
+                mapStreams(context::checkSourceTopic).thenApply(_ -> context.catalog());
+        for (DataflowEntry dataflow : CatalogLookup.listDataflows(context.catalog(), plan)) {
             if (dataflow.error() == null
                     && eligible.test(dataflow)
                     && dataflow.startNanos() <= startNanos
@@ -118,7 +139,11 @@ final class QueryPlacement {
     }
 
     private Optional<DataflowEntry> findPrimary() {
-        return Dataflows.findPrimary(context.catalog(), stream.table().name());
+        return CatalogLookup.findPrimary(context.catalog(), plan);
+    }
+
+    private <T> CompletableFuture<List<T>> mapStreams(Function<StreamEntry, CompletableFuture<T>> request) {
+        return Futures.collectAll(streams.stream().map(request).toList());
     }
 
     private CompletableFuture<Catalog> joinAtNextCut(DataflowEntry dataflow, long latestNanos) {
@@ -144,20 +169,24 @@ final class QueryPlacement {
 
     /** Starts a dataflow at {@code startNanos}, from points that {@code pointCheck} accepts. */
     private CompletableFuture<Catalog> startFromMarks(long startNanos, Consumer<StartPoints> pointCheck) {
-        return context.log().listOffsets(stream.table().topic()).thenCompose(offsets -> {
-            StartPoints start = StartPoints.selectPoints(
-                    context.listMarks(stream.table().name()), stream.listReplayableOffsets(offsets), startNanos);
-            pointCheck.accept(start);
-            return startDataflow(startNanos, start.points(), List.of());
-        });
+        return Dataflows.collectPoints(plan, input -> {
+                    StreamEntry stream = streams.get(input.index());
+                    return context.log().listOffsets(stream.table().topic()).thenApply(offsets -> {
+                        StartPoints start = StartPoints.selectPoints(
+                                context.listMarks(input.table()), stream.listReplayableOffsets(offsets), startNanos);
+                        pointCheck.accept(start);
+                        return start.points();
+                    });
+                })
+                .thenCompose(points -> startDataflow(startNanos, points, List.of()));
     }
 
     private CompletableFuture<Catalog> startDataflow(
             long startNanos, List<SourcePoint> points, List<CatalogChange> streamChanges) {
         // The coordinator may have removed a dataflow since the statement began.
         return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
-            DataflowEntry dataflow = Dataflows.createDataflow(
-                    latest, firstQueryId + versions.size(), stream.table().name(), startNanos, points);
+            DataflowEntry dataflow =
+                    Dataflows.createDataflow(latest, firstQueryId + versions.size(), plan, startNanos, points);
             List<CatalogChange> changes = new ArrayList<>(streamChanges);
             changes.addAll(QueryVersion.listChanges(versions, context, dataflow, startNanos));
             return CompletableFuture.completedFuture(changes);

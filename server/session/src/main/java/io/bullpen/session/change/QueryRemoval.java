@@ -31,8 +31,8 @@ final class QueryRemoval {
         DataflowEntry dataflow = CatalogLookup.getDataflow(
                 catalog, QueryLineage.of(catalog, dropped).getLastWriter());
         // A failed dataflow reaches no cut, and purged results need none.
-        List<DataflowEntry> unused =
-                listUnused(catalog, dataflow.table(), entry -> !entry.topic().equals(dropped.topic()));
+        List<DataflowEntry> unused = listUnused(
+                catalog, dataflow.listTables(), entry -> !entry.topic().equals(dropped.topic()));
         if (unused.contains(dataflow) && (dataflow.error() != null || statement.purge())) {
             return Dataflows.removeDataflows(context, unused).thenApply(latest -> {
                 // A merge may have moved the query out of its dataflow before that was removed.
@@ -45,12 +45,13 @@ final class QueryRemoval {
         return context.recordAtCut(
                         dataflow.id(), (latest, cutNanos) -> endVersions(latest, dropped, dataflow.id(), cutNanos))
                 .thenCompose(latest -> Dataflows.removeDataflows(
-                        context, listUnused(latest, dataflow.table(), entry -> isNeeded(latest, entry))));
+                        context, listUnused(latest, dataflow.listTables(), entry -> isNeeded(latest, entry))));
     }
 
-    private static List<DataflowEntry> listUnused(Catalog catalog, String table, Predicate<QueryEntry> retained) {
+    private static List<DataflowEntry> listUnused(
+            Catalog catalog, List<String> tables, Predicate<QueryEntry> retained) {
         return catalog.listUnusedDataflows(retained).stream()
-                .filter(dataflow -> dataflow.table().equals(table))
+                .filter(dataflow -> dataflow.listTables().equals(tables))
                 .toList();
     }
 

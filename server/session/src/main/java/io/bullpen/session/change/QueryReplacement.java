@@ -1,16 +1,19 @@
 package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.session.value.ValueText;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** {@code CREATE OR REPLACE QUERY}: a changed plan becomes a new version, which continues on the same topic. */
@@ -62,10 +65,7 @@ final class QueryReplacement {
     }
 
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
-        checkUnchanged(
-                "stream",
-                old.query().plan().findStream().name(),
-                draft.plan().findStream().name());
+        checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
         checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
         checkUnchanged(
@@ -78,6 +78,10 @@ final class QueryReplacement {
                 "'retention'",
                 old.options().getOrDefault("retention", "the default"),
                 draft.options().written().get("retention"));
+    }
+
+    private static String formatStreams(LogicalPlan plan) {
+        return DataflowInput.listInputs(plan).stream().map(DataflowInput::table).collect(Collectors.joining(" and "));
     }
 
     private static void checkUnchanged(String property, Object oldValue, @Nullable Object newValue) {

@@ -96,7 +96,7 @@ final class QuerySuccession {
         });
     }
 
-    /** Continues in the writer's operators, or runs {@code alternative} if tsuccessor dataflow has passed {@code latestNanos}. */
+    /** Continues in the writer's operators, or runs {@code alternative} if its dataflow has passed {@code latestNanos}. */
     private CompletableFuture<Catalog> tryTakeOver(
             QueryDraft successor, long latestNanos, Supplier<CompletableFuture<Catalog>> alternative) {
         if (context.control().getStatus().findCommittedNanos(dataflow) > latestNanos || !canEnterAt(latestNanos)) {
@@ -140,7 +140,7 @@ final class QuerySuccession {
                                         Dataflows.createDataflow(
                                                 latest,
                                                 latest.nextId() + 1,
-                                                dataflow.table(),
+                                                draft.plan(),
                                                 writer.endNanos(),
                                                 points))))));
     }

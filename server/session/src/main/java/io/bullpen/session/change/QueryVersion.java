@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
@@ -97,12 +98,15 @@ record QueryVersion(
         if (startNanos == dataflow.startNanos()) {
             return List.of();
         }
-        return context.listMarks(dataflow.table()).stream()
-                .filter(mark -> mark.dataflowId() == dataflow.id() && mark.timeNanos() <= startNanos)
-                .map(ReplayMark::points)
-                .max(Comparator.comparingLong(
-                        points -> points.stream().mapToLong(SourcePoint::offset).sum()))
-                .filter(points -> !points.equals(dataflow.startPoints()))
-                .orElse(List.of());
+        List<SourcePoint> startPoints = new ArrayList<>();
+        for (DataflowInput input : dataflow.listInputs()) {
+            startPoints.addAll(input.qualifyPoints(context.listMarks(input.table()).stream()
+                    .filter(mark -> mark.dataflowId() == dataflow.id() && mark.timeNanos() <= startNanos)
+                    .map(ReplayMark::points)
+                    .max(Comparator.comparingLong(points ->
+                            points.stream().mapToLong(SourcePoint::offset).sum()))
+                    .orElse(input.selectPoints(dataflow.startPoints()))));
+        }
+        return startPoints.equals(dataflow.startPoints()) ? List.of() : startPoints;
     }
 }

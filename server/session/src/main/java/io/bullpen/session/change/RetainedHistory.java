@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SavedState;
@@ -21,22 +22,29 @@ import java.util.concurrent.CompletableFuture;
 record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) {
     CompletableFuture<List<SourcePoint>> findPointsAfter(SavedState saved) {
         long timeNanos = saved.checkpoint().position().timeNanos();
-        return selectPoints(
-                List.of(new ReplayMark(
-                        origin.dataflowId(), timeNanos, saved.checkpoint().replayPoints())),
-                timeNanos);
+        var mark = new ReplayMark(
+                origin.dataflowId(), timeNanos, saved.checkpoint().replayPoints());
+        return Dataflows.collectPoints(
+                origin.query().plan(), input -> selectPoints(input, List.of(input.selectMark(mark)), timeNanos));
+    }
+
+    CompletableFuture<List<SourcePoint>> findPointsAt(long startNanos) {
+        return Dataflows.collectPoints(
+                origin.query().plan(), input -> selectPoints(input, listMarks(input, startNanos), startNanos));
     }
 
     /**
      * A later query whose start retention had already passed leaves a mark that lies after rows of its time. So only the
      * origin's own points count up to its start, and no point counts whose watermark shows that it follows needed rows.
      */
-    CompletableFuture<List<SourcePoint>> findPointsAt(long startNanos) {
+    private List<ReplayMark> listMarks(DataflowInput input, long startNanos) {
         long originNanos = origin.query().startNanos();
         List<ReplayMark> marks = new ArrayList<>();
         marks.add(new ReplayMark(
-                origin.dataflowId(), originNanos, context.catalog().listStartPoints(origin)));
-        for (ReplayMark mark : context.listMarks(getStream().table().name())) {
+                origin.dataflowId(),
+                originNanos,
+                input.selectPoints(context.catalog().listStartPoints(origin))));
+        for (ReplayMark mark : context.listMarks(input.table())) {
             if (mark.timeNanos() > originNanos) {
                 marks.add(new ReplayMark(
                         mark.dataflowId(),
@@ -46,16 +54,18 @@ record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) 
                                 .toList()));
             }
         }
-        return selectPoints(marks, startNanos);
+        return marks;
     }
 
-    private CompletableFuture<List<SourcePoint>> selectPoints(List<ReplayMark> marks, long startNanos) {
-        String topic = getStream().table().topic();
-        return context.checkSourceTopic(getStream())
+    private CompletableFuture<List<SourcePoint>> selectPoints(
+            DataflowInput input, List<ReplayMark> marks, long startNanos) {
+        StreamEntry stream = context.catalog().getStream(input.table());
+        String topic = stream.table().topic();
+        return context.checkSourceTopic(stream)
                 .thenCompose(_ -> context.log().listOffsets(topic))
                 .thenApply(offsets -> {
                     StartPoints start =
-                            StartPoints.selectPoints(marks, getStream().listReplayableOffsets(offsets), startNanos);
+                            StartPoints.selectPoints(marks, stream.listReplayableOffsets(offsets), startNanos);
                     if (!start.complete()) {
                         throw new QueryException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -64,9 +74,5 @@ record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) 
                     }
                     return start.points();
                 });
-    }
-
-    private StreamEntry getStream() {
-        return context.catalog().getStream(origin.query().plan().findStream().name());
     }
 }

@@ -76,7 +76,7 @@ final class TableChanges {
             return context.skipDrop(statement);
         }
         checkNoReaders(CatalogLookup.requireTable(catalog, name).name());
-        return Dataflows.removeDataflows(context, CatalogLookup.listDataflows(catalog, name))
+        return Dataflows.removeDataflows(context, catalog.listDataflows(name))
                 .thenCompose(_ -> context.recordChanges(List.of(new CatalogChange.RemoveTable(name))));
     }
 

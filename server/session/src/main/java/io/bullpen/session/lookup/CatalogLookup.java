@@ -2,6 +2,7 @@ package io.bullpen.session.lookup;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
@@ -70,9 +71,9 @@ public final class CatalogLookup {
 
     /** Returns the current queries with which {@code plan} can share operators. */
     public static List<StandingQuery> listQueriesOnSameStream(Catalog catalog, LogicalPlan plan) {
-        String stream = plan.findStream().name();
+        List<DataflowInput> inputs = DataflowInput.listInputs(plan);
         return listCurrentQueries(catalog).stream()
-                .filter(entry -> getDataflow(catalog, entry).table().equals(stream))
+                .filter(entry -> getDataflow(catalog, entry).listInputs().equals(inputs))
                 .map(QueryEntry::query)
                 .toList();
     }
@@ -103,10 +104,19 @@ public final class CatalogLookup {
         return Objects.requireNonNull(catalog.dataflows().get(query.dataflowId()));
     }
 
-    public static List<DataflowEntry> listDataflows(Catalog catalog, String stream) {
+    /** Returns the dataflows that read the same streams as {@code plan}. */
+    public static List<DataflowEntry> listDataflows(Catalog catalog, LogicalPlan plan) {
+        List<DataflowInput> inputs = DataflowInput.listInputs(plan);
         return catalog.dataflows().values().stream()
-                .filter(dataflow -> dataflow.table().equals(stream))
+                .filter(dataflow ->
+                        !dataflow.isSideOutputPass() && dataflow.listInputs().equals(inputs))
                 .toList();
+    }
+
+    public static Optional<DataflowEntry> findPrimary(Catalog catalog, LogicalPlan plan) {
+        return listDataflows(catalog, plan).stream()
+                .filter(DataflowEntry::primary)
+                .findFirst();
     }
 
     public static boolean readsTable(QueryEntry entry, String table) {

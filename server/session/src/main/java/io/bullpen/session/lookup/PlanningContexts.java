@@ -1,7 +1,6 @@
 package io.bullpen.session.lookup;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -17,12 +16,8 @@ public final class PlanningContexts {
 
     /** Returns the context of a query that will end up in the primary dataflow of its stream. */
     public static PlanningContext forNewQuery(ClusterControl control, Catalog catalog, LogicalPlan plan) {
-        PlanChoices choices = CatalogLookup.listDataflows(
-                        catalog, plan.findStream().name())
-                .stream()
-                .filter(DataflowEntry::primary)
+        PlanChoices choices = CatalogLookup.findPrimary(catalog, plan)
                 .map(dataflow -> catalog.getPlan(dataflow.id()).getLatest().choices())
-                .findFirst()
                 .orElse(PlanChoices.NONE);
         return new PlanningContext(
                 plan.findStream(),

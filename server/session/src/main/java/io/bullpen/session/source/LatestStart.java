@@ -10,7 +10,6 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.plan.table.StreamTable;
-import io.bullpen.session.lookup.CatalogLookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +48,7 @@ public final class LatestStart {
         // A running reader may be beyond the frontier, and requests its own bounds.
         boolean needsBounds = !topic.logAppendTime()
                 && table.maxFutureSkewNanos() != null
-                && CatalogLookup.listDataflows(current, table.name()).isEmpty();
+                && current.listDataflows(table.name()).isEmpty();
         changes = needsBounds ? List.of(boundUnreadOffsets(current, table.name(), retained, nowNanos)) : List.of();
         catalog = current.apply(changes);
         offsets = catalog.getStream(table.name()).listReplayableOffsets(retained);

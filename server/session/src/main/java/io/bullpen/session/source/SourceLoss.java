@@ -1,6 +1,5 @@
 package io.bullpen.session.source;
 
-import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.dataflow.source.RecordClassifier;
@@ -10,6 +9,7 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,10 +23,11 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
     /** The first record alone could be late, and so lie below the lost ones. */
     private static final int SCANNED_OFFSET_COUNT = 100;
 
-    /** Returns true if a record below one of the {@code retained} read positions of {@code recovery} was truncated. */
-    public CompletableFuture<Boolean> checkTruncated(Generation.Recovery recovery, List<OffsetRange> retained) {
+    /** Returns true if a record below one of the {@code retained} {@code readPositions} was truncated. */
+    public CompletableFuture<Boolean> checkTruncated(
+            Map<Integer, ReadPosition> readPositions, List<OffsetRange> retained) {
         List<PartitionFetch> probes = new ArrayList<>();
-        recovery.readPositions().forEach((index, read) -> {
+        readPositions.forEach((index, read) -> {
             if (read.offset() >= retained.get(index).start()) {
                 LogPartition partition = new LogPartition(stream.table().topic(), index);
                 probes.add(new PartitionFetch(partition, stream.topicId(), read.offset(), 1, read.leaderEpoch()));

@@ -1,6 +1,7 @@
 package io.bullpen.session.source;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.data.Position;
@@ -10,7 +11,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.statistics.SampleAnalyzer;
 import io.bullpen.statistics.SampledRow;
 import io.bullpen.statistics.StreamSample;
@@ -31,11 +32,17 @@ public record StreamSampler(StatisticsStore store, LogService log, InstantSource
 
     private static final int MAX_SAMPLE_AGE_MILLIS = 60_000;
 
-    /** Samples {@code stream} unless it has a recent sample. Planning can do without one, so a failure of the log is ignored. */
-    public CompletableFuture<?> ensureSample(Catalog catalog, String table) {
+    /** Samples the streams of {@code plan} that have no recent sample. Planning can do without one, so a failure of the log is ignored. */
+    public CompletableFuture<?> ensureSamples(Catalog catalog, LogicalPlan plan) {
+        return CompletableFuture.allOf(DataflowInput.listInputs(plan).stream()
+                .map(input -> ensureSample(catalog, input.table()))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<?> ensureSample(Catalog catalog, String table) {
         StreamEntry stream = catalog.getStream(table);
         // Readers replace a small sample as soon as rows arrive.
-        boolean hasReaders = !CatalogLookup.listDataflows(catalog, table).isEmpty();
+        boolean hasReaders = !catalog.listDataflows(table).isEmpty();
         if (store.findSample(stream, clock.millis() - MAX_SAMPLE_AGE_MILLIS)
                 .filter(sample -> hasReaders || sample.rows().size() >= SampleAnalyzer.MIN_ROW_COUNT)
                 .isPresent()) {

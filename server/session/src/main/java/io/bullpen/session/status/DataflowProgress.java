@@ -119,14 +119,18 @@ public final class DataflowProgress {
     /** Describes the recent source records that reach no query, unless they are few. */
     List<String> describeExcludedRecords() {
         if (exclusions == null) {
-            exclusions = computeExclusions();
+            exclusions = dataflow.listTables().stream()
+                    .flatMap(table -> computeExclusions(table).stream())
+                    .toList();
         }
         return exclusions;
     }
 
-    private List<String> computeExclusions() {
-        List<RecentOutcomes> outcomes =
-                listPartitions().stream().map(PartitionStatus::outcomes).toList();
+    private List<String> computeExclusions(String table) {
+        List<RecentOutcomes> outcomes = listPartitions().stream()
+                .filter(partition -> partition.table().equals(table))
+                .map(PartitionStatus::outcomes)
+                .toList();
         RecordCounts counts =
                 outcomes.stream().map(RecentOutcomes::recent).reduce(RecordCounts.ZERO, RecordCounts::plus);
         long toleratedCount = counts.getTotal() / RECORDS_PER_TOLERATED_LOSS;
@@ -136,11 +140,11 @@ public final class DataflowProgress {
                     outcomes,
                     Comparator.comparingLong(partition -> partition.recent().rejected()));
             descriptions.add("%d of the last %d records of %s went to its rejected topic (%s)"
-                    .formatted(counts.rejected(), counts.getTotal(), dataflow.table(), worst.lastRejection()));
+                    .formatted(counts.rejected(), counts.getTotal(), table, worst.lastRejection()));
         }
         if (counts.late() > toleratedCount) {
             descriptions.add("%d of the last %d records of %s went to its late topic"
-                    .formatted(counts.late(), counts.getTotal(), dataflow.table()));
+                    .formatted(counts.late(), counts.getTotal(), table));
         }
         return descriptions;
     }
@@ -149,13 +153,13 @@ public final class DataflowProgress {
         if (partitions == null) {
             partitions = tasks.stream()
                     .flatMap(task -> task.partitions().stream())
-                    .sorted(Comparator.comparingInt(PartitionStatus::partition))
+                    .sorted(Comparator.comparing(PartitionStatus::table).thenComparingInt(PartitionStatus::partition))
                     .toList();
         }
         return partitions;
     }
 
-    /** Returns the partitions whose watermark is the table watermark. */
+    /** Returns the partitions whose watermark is the dataflow's watermark. */
     public List<PartitionStatus> listBlockingPartitions() {
         long watermarkNanos = listPartitions().stream()
                 .mapToLong(PartitionStatus::watermarkNanos)

@@ -1,6 +1,7 @@
 package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -137,13 +138,16 @@ public final class ObjectDescription {
     }
 
     private void addStartPoints(QueryEntry entry) {
-        StreamEntry stream = catalog.getStream(entry.query().plan().findStream().name());
-        for (SourcePoint point : catalog.listStartPoints(entry)) {
-            String watermark = StatusViews.formatTime(stream.computeWatermark(point), "none");
-            rows.add(new Row(
-                    "start",
-                    "partition " + point.partition(),
-                    "offset %d, watermark %s".formatted(point.offset(), watermark)));
+        List<DataflowInput> inputs = DataflowInput.listInputs(entry.query().plan());
+        for (DataflowInput input : inputs) {
+            StreamEntry stream = catalog.getStream(input.table());
+            for (SourcePoint point : input.selectPoints(catalog.listStartPoints(entry))) {
+                String watermark = StatusViews.formatTime(stream.computeWatermark(point), "none");
+                rows.add(new Row(
+                        "start",
+                        "partition " + point.partition() + (inputs.size() == 1 ? "" : " of " + input.table()),
+                        "offset %d, watermark %s".formatted(point.offset(), watermark)));
+            }
         }
     }
 

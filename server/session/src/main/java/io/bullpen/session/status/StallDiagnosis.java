@@ -24,7 +24,9 @@ record StallDiagnosis(DataflowProgress progress) {
         if (fetchWaitMillis >= (stalled.isPresent() ? STALL_THRESHOLD_MILLIS / 2 : STALL_THRESHOLD_MILLIS)) {
             return Optional.of(
                     "Kafka has not answered a fetch for %s for %d s; check the brokers of its topic, and their quotas"
-                            .formatted(progress.dataflow().table(), TimeUnit.MILLISECONDS.toSeconds(fetchWaitMillis)));
+                            .formatted(
+                                    String.join(" or ", progress.dataflow().listTables()),
+                                    TimeUnit.MILLISECONDS.toSeconds(fetchWaitMillis)));
         }
         if (commitWaitMillis >= STALL_THRESHOLD_MILLIS) {
             return Optional.of(
@@ -35,12 +37,15 @@ record StallDiagnosis(DataflowProgress progress) {
     }
 
     private String describeStall(PartitionStatus partition) {
-        int otherCount = progress.listBlockingPartitions().size() - 1;
+        long otherCount = progress.listBlockingPartitions().stream()
+                        .filter(other -> other.table().equals(partition.table()))
+                        .count()
+                - 1;
         return "partition %d%s of %s has held the output for %d s"
                 .formatted(
                         partition.partition(),
                         otherCount == 0 ? "" : " (and %d more)".formatted(otherCount),
-                        progress.dataflow().table(),
+                        partition.table(),
                         TimeUnit.MILLISECONDS.toSeconds(partition.stalledMillis()));
     }
 
@@ -64,7 +69,7 @@ record StallDiagnosis(DataflowProgress progress) {
                     .formatted(lag);
         }
         return "and is read to its end; produce a newer record or a heartbeat, or run ALTER TABLE %s ADVANCE WATERMARK"
-                .formatted(progress.dataflow().table());
+                .formatted(partition.table());
     }
 
     private long findMaximum(TaskMetric metric) {

@@ -81,6 +81,9 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         List<String> problems = new ArrayList<>();
         status.explainLogOutage().ifPresent(problems::add);
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            if (dataflow.isSideOutputPass()) {
+                continue;
+            }
             DataflowProgress progress = DataflowProgress.of(dataflow, status);
             Optional.ofNullable(progress.explainState()).ifPresent(problems::add);
             problems.addAll(progress.describeExcludedRecords());
@@ -148,7 +151,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                     .forEach(partition -> rows.add(new Row(dataflow, partition, blocking.contains(partition))));
         }
         return new ResultTableBuilder<>(rows)
-                .addText("table", row -> row.dataflow().table())
+                .addText("table", row -> row.partition().table())
                 .addInteger("dataflow", row -> row.dataflow().id())
                 .addInteger("partition", row -> row.partition().partition())
                 .addTime("watermark", row -> row.partition().watermarkNanos())

@@ -42,11 +42,12 @@ final class CatalogMaintenance {
     void recordMarks() {
         cluster.findLeader().ifPresent(leader -> {
             var _ = leader.recordChanges(catalog -> catalog.dataflows().values().stream()
-                    .<CatalogChange>map(dataflow -> new CatalogChange.AddMark(
-                            dataflow.table(),
-                            leader.getStatus().findCheckpoint(dataflow),
-                            Collections.nCopies(
-                                    catalog.getStream(dataflow.table()).partitionCount(), 0L)))
+                    .filter(dataflow -> !dataflow.isSideOutputPass())
+                    .<CatalogChange>flatMap(dataflow -> dataflow.listTables().stream()
+                            .map(table -> new CatalogChange.AddMark(
+                                    table,
+                                    leader.getStatus().findCheckpoint(dataflow, table),
+                                    Collections.nCopies(catalog.getStream(table).partitionCount(), 0L))))
                     .toList());
         });
     }

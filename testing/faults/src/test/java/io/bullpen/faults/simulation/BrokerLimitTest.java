@@ -3,7 +3,6 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.session.lookup.CatalogLookup;
 import org.junit.jupiter.api.Test;
 
 /** Quotas and refusals of the log delay output, and stop no node. */
@@ -55,9 +54,6 @@ class BrokerLimitTest extends ClusterFixture {
     }
 
     private int getGenerationNumber() {
-        return CatalogLookup.listDataflows(getCatalog(), "events")
-                .getFirst()
-                .generation()
-                .number();
+        return getCatalog().listDataflows("events").getFirst().generation().number();
     }
 }

@@ -2,6 +2,7 @@ package io.bullpen.reference.audit;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
@@ -39,7 +40,7 @@ public final class Auditor {
         catalog.dataflows().values().stream()
                 .filter(dataflow -> dataflow.error() != null)
                 .forEach(dataflow -> warnings.add("dataflow %d has stopped reading %s: %s"
-                        .formatted(dataflow.id(), dataflow.table(), dataflow.error())));
+                        .formatted(dataflow.id(), String.join(" and ", dataflow.listTables()), dataflow.error())));
         catalog.gaps()
                 .forEach(gap -> warnings.add("%s has a gap, before which its side outputs are not audited: %s"
                         .formatted(gap.table(), gap.cause())));
@@ -56,9 +57,11 @@ public final class Auditor {
         List<ReplayMark> lastMarks = new ArrayList<>();
         for (ReplayMark checkpoint : checkpoints) {
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(checkpoint.dataflowId()));
-            if (dataflow.table().equals(stream.table().name())) {
-                marks.add(new ReplayMark(dataflow.id(), dataflow.startNanos(), dataflow.startPoints()));
-                lastMarks.add(checkpoint);
+            if (dataflow.readsStream(stream.table().name()) && !dataflow.isSideOutputPass()) {
+                DataflowInput input = dataflow.getInput(stream.table().name());
+                marks.add(
+                        input.selectMark(new ReplayMark(dataflow.id(), dataflow.startNanos(), dataflow.startPoints())));
+                lastMarks.add(input.selectMark(checkpoint));
             }
         }
         marks.addAll(stream.marks());

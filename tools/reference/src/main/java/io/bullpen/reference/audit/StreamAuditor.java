@@ -42,8 +42,9 @@ final class StreamAuditor {
             List<ReplayMark> allCheckpoints) {
         for (ReplayMark checkpoint : allCheckpoints) {
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(checkpoint.dataflowId()));
-            if (dataflow.table().equals(stream.table().name())) {
-                checkpoints.put(dataflow, checkpoint);
+            if (dataflow.readsStream(stream.table().name())) {
+                checkpoints.put(
+                        dataflow, dataflow.getInput(stream.table().name()).selectMark(checkpoint));
             }
         }
         this.store = store;
@@ -109,9 +110,8 @@ final class StreamAuditor {
                                 >= CountedRange.getPoint(entry.getValue(), partition)
                                         .offset()
                         && entry.getKey()
-                                .findSideOutputRange(partition)
-                                .filter(range -> range.contains(offset))
-                                .isPresent());
+                                .getOwnedOffsets(stream.table().name(), partition)
+                                .contains(offset));
     }
 
     private PartitionAudit auditRange(CountedRange range, PartitionClassifier classifier) {

@@ -2,6 +2,7 @@ package io.bullpen.reference.source;
 
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
@@ -62,11 +63,10 @@ public record SourceSnapshot(
     /** Returns the lowest point at which a query began to read {@code partition} of {@code table}. */
     public static Optional<SourcePoint> findFirstPoint(Catalog catalog, String table, int partition) {
         return catalog.queries().values().stream()
-                .filter(entry -> entry.query().plan().findStream().name().equals(table))
-                .map(entry -> catalog.listStartPoints(entry).stream()
-                        .filter(point -> point.partition() == partition)
-                        .findFirst()
-                        .orElse(new SourcePoint(partition, 0, Long.MIN_VALUE)))
+                .flatMap(entry -> DataflowInput.listInputs(entry.query().plan()).stream()
+                        .filter(input -> input.table().equals(table))
+                        .map(input ->
+                                SourcePoint.selectPoint(input.selectPoints(catalog.listStartPoints(entry)), partition)))
                 .min(Comparator.comparingLong(SourcePoint::offset));
     }
 

@@ -1,0 +1,56 @@
+package io.bullpen.catalog;
+
+import io.bullpen.environment.log.OffsetRange;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Offsets of one partition, as nonempty ranges that are in order and do not touch. */
+public record OffsetSet(List<OffsetRange> ranges) {
+    static final OffsetSet EMPTY = new OffsetSet(List.of());
+
+    static OffsetSet startingAt(long offset) {
+        return new OffsetSet(List.of(new OffsetRange(offset, Long.MAX_VALUE)));
+    }
+
+    public boolean contains(long offset) {
+        return ranges.stream().anyMatch(range -> range.contains(offset));
+    }
+
+    public boolean startsBelow(long offset) {
+        return !ranges.isEmpty() && ranges.getFirst().start() < offset;
+    }
+
+    /** Returns the offset after the last one, or 0 if it is empty. */
+    public long getEnd() {
+        return ranges.isEmpty() ? 0 : ranges.getLast().end();
+    }
+
+    public boolean isUnbounded() {
+        return getEnd() == Long.MAX_VALUE;
+    }
+
+    OffsetSet retainBelow(long offset) {
+        return subtract(startingAt(offset));
+    }
+
+    OffsetSet retainFrom(long offset) {
+        return subtract(retainBelow(offset));
+    }
+
+    OffsetSet add(OffsetSet other) {
+        return startingAt(0).subtract(startingAt(0).subtract(this).subtract(other));
+    }
+
+    OffsetSet subtract(OffsetSet other) {
+        List<OffsetRange> remaining = ranges;
+        for (OffsetRange removed : other.ranges) {
+            remaining = remaining.stream()
+                    .flatMap(range -> Stream.of(
+                            new OffsetRange(range.start(), Math.min(range.end(), removed.start())),
+                            new OffsetRange(Math.max(range.start(), removed.end()), range.end())))
+                    .filter(range -> range.start() < range.end())
+                    .toList();
+        }
+        return new OffsetSet(remaining);
+    }
+}

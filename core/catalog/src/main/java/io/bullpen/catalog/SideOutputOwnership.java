@@ -1,0 +1,184 @@
+package io.bullpen.catalog;
+
+import io.bullpen.environment.log.OffsetRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the offsets of stream {@code table} among its dataflows, so that one of them commits the late or rejected record
+ * of each offset that any of them reads.
+ *
+ * <ol>
+ *   <li>A new dataflow owns the offsets from its start that no other one owns.
+ *   <li>An owner on which another set of streams relies can stall, fail or be removed independently of that set. It then
+ *       <em>releases</em> its unread offsets to a new {@linkplain DataflowEntry#isSideOutputPass side-output pass}.
+ *   <li>That pass <em>hands over</em> all future offsets to a primary dataflow, and ends when it has read the others.
+ * </ol>
+ */
+public record SideOutputOwnership(Catalog catalog, String table) {
+    private static final Comparator<SourcePoint> OFFSET_ORDER = Comparator.comparingLong(SourcePoint::offset);
+
+    /** Returns the changes that remove {@code stopped}, whose writers are fenced. Passes get IDs from {@code minId}. */
+    public static List<CatalogChange> listRemoval(Catalog catalog, DataflowEntry stopped, int minId) {
+        Generation.Recovery recovery = stopped.proposeGeneration().recovery();
+        List<CatalogChange> changes = new ArrayList<>();
+        for (DataflowInput input : stopped.listInputs()) {
+            Map<Integer, List<OffsetRange>> committed = new TreeMap<>();
+            input.selectValues(recovery.sideOutputOffsets())
+                    .forEach((partition, offset) -> committed.put(
+                            partition,
+                            stopped.getOwnedOffsets(input.table(), partition)
+                                    .retainBelow(offset)
+                                    .ranges()));
+            changes.add(catalog.getStream(input.table()).withSideOutputs(committed));
+            new SideOutputOwnership(catalog, input.table())
+                    .planPass(stopped, List.of(), Math.max(minId, catalog.nextId()) + input.index())
+                    .ifPresent(changes::add);
+        }
+        changes.add(new CatalogChange.RemoveDataflow(stopped.id()));
+        return changes;
+    }
+
+    /** Returns {@code owner} with the points from which the new dataflow {@code reader} relies on it. */
+    static DataflowEntry addReader(DataflowEntry owner, DataflowEntry reader) {
+        if (owner.isSideOutputPass() || !hasOtherStreams(reader, owner)) {
+            return owner;
+        }
+        DataflowEntry result = owner;
+        for (DataflowInput input : owner.listInputs()) {
+            String table = input.table();
+            List<SourcePoint> starts =
+                    reader.readsStream(table) ? reader.getInput(table).selectPoints(reader.startPoints()) : List.of();
+            if (starts.stream()
+                    .anyMatch(start -> start.offset()
+                            < owner.getOwnedOffsets(table, start.partition()).getEnd())) {
+                result = result.withSideOutputs(
+                        table,
+                        Map.of(),
+                        mergePoints(
+                                List.of(owner.listSharedPoints(table), starts), BinaryOperator.minBy(OFFSET_ORDER)));
+            }
+        }
+        return result;
+    }
+
+    /** Returns {@code created}, which is not in the catalog yet, with the offsets that it owns. */
+    public DataflowEntry assignOffsets(DataflowEntry created) {
+        List<SourcePoint> starts = created.getInput(table).selectPoints(created.startPoints());
+        Map<Integer, List<OffsetRange>> ranges = mapPartitions(partition -> {
+            OffsetSet owned = OffsetSet.startingAt(
+                    SourcePoint.selectPoint(starts, partition).offset());
+            for (DataflowEntry other : catalog.listDataflows(table)) {
+                owned = owned.subtract(other.getOwnedOffsets(table, partition));
+            }
+            return owned;
+        });
+        return created.withSideOutputs(table, ranges, List.of());
+    }
+
+    /**
+     * Returns the pass for the shared offsets that {@code owner} has not read, unless there are none.
+     *
+     * @param readPoints where its readers are, as far as they run
+     */
+    public Optional<DataflowEntry> planPass(DataflowEntry owner, List<SourcePoint> readPoints, int passId) {
+        List<SourcePoint> sharedPoints = owner.listSharedPoints(table);
+        if (sharedPoints.isEmpty()) {
+            return Optional.empty();
+        }
+        DataflowInput input = owner.getInput(table);
+        Generation.Recovery recovery = owner.proposeGeneration().recovery();
+        List<SourcePoint> beginnings = streamPartitions()
+                .map(partition -> new SourcePoint(partition, 0, Long.MIN_VALUE))
+                .toList();
+        List<SourcePoint> starts = mergePoints(
+                List.of(
+                        beginnings,
+                        sharedPoints,
+                        input.selectPoints(recovery.checkpoint().replayPoints()),
+                        readPoints),
+                BinaryOperator.maxBy(OFFSET_ORDER));
+        // During a replay, the readers are behind side outputs that are already committed.
+        Map<Integer, Long> committed = input.selectValues(recovery.sideOutputOffsets());
+        Map<Integer, List<OffsetRange>> released = mapPartitions(partition -> owner.getOwnedOffsets(table, partition)
+                .retainFrom(Math.max(starts.get(partition).offset(), committed.getOrDefault(partition, 0L))));
+        return released.values().stream().allMatch(List::isEmpty)
+                ? Optional.empty()
+                : Optional.of(new DataflowEntry(passId, List.of(table), Long.MAX_VALUE, starts, /* primary= */ false)
+                        .withSideOutputs(table, released, List.of()));
+    }
+
+    /** Returns the changes that start the pass of {@code owner}, whose readers must be held at {@code readPoints}. */
+    public List<CatalogChange> listRelease(DataflowEntry owner, List<SourcePoint> readPoints) {
+        return planPass(owner, readPoints, catalog.nextId())
+                .map(pass -> List.of(removeOffsets(owner, partition -> pass.getOwnedOffsets(table, partition)), pass))
+                .orElse(List.of());
+    }
+
+    /**
+     * Returns the changes that move the offsets after {@code stored} from their owner to {@code successor}, or to no
+     * dataflow if that is null. {@code stored} must have been listed while all readers of the stream are held.
+     */
+    public List<CatalogChange> listHandover(@Nullable DataflowEntry successor, List<OffsetRange> stored) {
+        IntFunction<OffsetSet> future =
+                partition -> OffsetSet.startingAt(stored.get(partition).end());
+        List<DataflowEntry> dataflows = catalog.listDataflows(table);
+        List<CatalogChange> changes = new ArrayList<>();
+        for (DataflowEntry owner : dataflows) {
+            if (owner.ownsFutureOffsets(table)) {
+                changes.add(removeOffsets(owner, future));
+            }
+        }
+        if (successor != null) {
+            var ranges = mapPartitions(
+                    partition -> successor.getOwnedOffsets(table, partition).add(future.apply(partition)));
+            DataflowEntry shared = successor.withSideOutputs(table, ranges, successor.listSharedPoints(table));
+            for (DataflowEntry reader : dataflows) {
+                shared = addReader(shared, reader);
+            }
+            changes.add(new DataflowChange.SetSideOutputs(table, ranges, shared.listSharedPoints(table))
+                    .forDataflow(successor.id()));
+        }
+        return changes;
+    }
+
+    /** Dataflows with the same streams stall together, and {@link Catalog#listUnusedDataflows} keeps one for the others. */
+    private static boolean hasOtherStreams(DataflowEntry reader, DataflowEntry owner) {
+        return !reader.isSideOutputPass() && !reader.listTables().equals(owner.listTables());
+    }
+
+    private CatalogChange removeOffsets(DataflowEntry owner, IntFunction<OffsetSet> removed) {
+        var ranges = mapPartitions(
+                partition -> owner.getOwnedOffsets(table, partition).subtract(removed.apply(partition)));
+        return new DataflowChange.SetSideOutputs(table, ranges, owner.listSharedPoints(table)).forDataflow(owner.id());
+    }
+
+    /** Returns the point that {@code selector} chooses for each partition, in the order of the partitions. */
+    private static List<SourcePoint> mergePoints(
+            List<List<SourcePoint>> candidates, BinaryOperator<SourcePoint> selector) {
+        Map<Integer, SourcePoint> points = new TreeMap<>();
+        candidates.stream().flatMap(List::stream).forEach(point -> points.merge(point.partition(), point, selector));
+        return List.copyOf(points.values());
+    }
+
+    private Map<Integer, List<OffsetRange>> mapPartitions(IntFunction<OffsetSet> function) {
+        Map<Integer, List<OffsetRange>> ranges = new TreeMap<>();
+        streamPartitions()
+                .forEach(partition ->
+                        ranges.put(partition, function.apply(partition).ranges()));
+        return ranges;
+    }
+
+    private Stream<Integer> streamPartitions() {
+        return IntStream.range(0, catalog.getStream(table).partitionCount()).boxed();
+    }
+}

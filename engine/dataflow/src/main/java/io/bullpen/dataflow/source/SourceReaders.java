@@ -1,0 +1,96 @@
+package io.bullpen.dataflow.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.runtime.Step;
+import java.util.List;
+
+/**
+ * A task's readers, one for each stream. Each has its own buffer and stops fetching when that holds the rows of two steps,
+ * so a stream that is ahead of the others waits in the log.
+ */
+public final class SourceReaders {
+    private final List<SourceReader> readers;
+    private final List<RowBuffer> buffers;
+
+    public SourceReaders(TaskContext context, Catalog catalog, TransactionalSink sink, Runnable progressListener) {
+        readers = context.dataflow().listInputs().stream()
+                .map(input ->
+                        new SourceReader(context, input, catalog.getStream(input.table()), sink, progressListener))
+                .toList();
+        buffers = readers.stream().map(SourceReader::getBuffer).toList();
+    }
+
+    public void onCatalog(Catalog catalog) {
+        readers.forEach(reader -> reader.onCatalog(catalog));
+    }
+
+    /** Consumes no record until the catalog is newer than {@code version}. */
+    public void holdRecords(long version) {
+        readers.forEach(reader -> reader.holdRecords(version));
+    }
+
+    public void tryFetch() {
+        readers.forEach(SourceReader::tryFetch);
+    }
+
+    /** Returns the lowest partition watermark, or {@code Long.MAX_VALUE} if this task reads no partition. */
+    public long getWatermarkNanos() {
+        return readers.stream().mapToLong(SourceReader::getWatermarkNanos).min().orElseThrow();
+    }
+
+    /** Returns the position below which each stream has at most about {@code rowCount} rows that no announced step covers. */
+    public Position findLimit(int rowCount) {
+        return buffers.stream()
+                .map(buffer -> buffer.findLimit(rowCount))
+                .reduce(Position::min)
+                .orElseThrow();
+    }
+
+    /** Returns the lowest event time of a row that no step has released, or {@code Long.MAX_VALUE}. */
+    public long findFirstTimeNanos() {
+        return buffers.stream().mapToLong(RowBuffer::findFirstTimeNanos).min().orElseThrow();
+    }
+
+    public void onStepAnnounced(Position end) {
+        buffers.forEach(buffer -> buffer.onStepAnnounced(end));
+    }
+
+    /** Returns the rows of {@code step} for each stream. */
+    public List<TaskGraph.SourceRows> releaseRows(Step step) {
+        return buffers.stream().map(buffer -> buffer.releaseRows(step)).toList();
+    }
+
+    /** Returns where each partition must be read from to find every row at or above {@code released}. */
+    public List<SourcePoint> advanceReplayPoints(Position released) {
+        return readers.stream()
+                .flatMap(reader -> reader.advanceReplayPoints(released).stream())
+                .toList();
+    }
+
+    public List<TaskStatus.PartitionStatus> sampleStatus() {
+        return readers.stream()
+                .flatMap(reader -> reader.sampleStatus().stream())
+                .toList();
+    }
+
+    public long getFetchWaitMillis() {
+        return readers.stream()
+                .mapToLong(SourceReader::getFetchWaitMillis)
+                .max()
+                .orElseThrow();
+    }
+
+    public long getBufferedBytes() {
+        return buffers.stream().mapToLong(RowBuffer::getBufferedBytes).sum();
+    }
+
+    public long getSpilledBytes() {
+        return buffers.stream().mapToLong(RowBuffer::getSpilledBytes).sum();
+    }
+}

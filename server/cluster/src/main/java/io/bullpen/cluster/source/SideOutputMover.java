@@ -1,0 +1,166 @@
+package io.bullpen.cluster.source;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.SideOutputOwnership;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Performs the releases and handovers of {@link SideOutputOwnership}, and removes the passes that have finished. */
+public final class SideOutputMover {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SideOutputMover.class);
+    private static final int POLL_MILLIS = 500;
+    /** An owner may read an offset this much later than another dataflow. */
+    private static final int MAX_LAG_MILLIS = 3000;
+
+    private final ClusterControl control;
+    private final LogService log;
+    private final Scope term;
+    private final Map<String, CompletableFuture<?>> updatesByTable = new HashMap<>();
+    private final Deque<ClusterStatus> recentStatuses = new ArrayDeque<>();
+
+    public SideOutputMover(ClusterControl control, LogService log, Scope term) {
+        this.control = control;
+        this.log = log;
+        this.term = term;
+    }
+
+    public void start() {
+        term.schedulePeriodically(POLL_MILLIS, () -> {
+            recentStatuses.addLast(control.getStatus());
+            ClusterStatus earlier = recentStatuses.size() > MAX_LAG_MILLIS / POLL_MILLIS
+                    ? recentStatuses.removeFirst()
+                    : new ClusterStatus(List.of());
+            updatesByTable.values().removeIf(CompletableFuture::isDone);
+            for (String table : control.getCatalog().streams().keySet()) {
+                updatesByTable.computeIfAbsent(table, _ -> updateStream(table, earlier));
+            }
+        });
+    }
+
+    private CompletableFuture<?> updateStream(String table, ClusterStatus earlier) {
+        List<DataflowEntry> dataflows = control.getCatalog().listDataflows(table);
+        if (isHandoverDue(dataflows, table)) {
+            return handOver(table);
+        }
+        for (DataflowEntry dataflow : dataflows) {
+            if (isFinishedPass(dataflow, table)) {
+                return control.removeDataflow(dataflow.id(), _ -> true);
+            }
+            if (isBehind(dataflow, table, earlier)) {
+                return releaseOffsets(dataflow.id(), table);
+            }
+        }
+        return CompletableFuture.allOf();
+    }
+
+    /** Returns true if {@code owner} has not read a shared offset that another dataflow had passed in the {@code earlier} status. */
+    private boolean isBehind(DataflowEntry owner, String table, ClusterStatus earlier) {
+        Catalog catalog = control.getCatalog();
+        ClusterStatus status = control.getStatus();
+        if (!owner.isStopped() && !(earlier.isRunning(owner) && status.isRunning(owner))) {
+            return false;
+        }
+        return new SideOutputOwnership(catalog, table)
+                .planPass(owner, toPoints(status.listPartitions(owner, table).stream()), catalog.nextId())
+                .filter(pass -> catalog.listDataflows(table).stream()
+                        .filter(reader -> !reader.isSideOutputPass())
+                        .flatMap(reader -> earlier.listPartitions(reader, table).stream())
+                        .anyMatch(read ->
+                                pass.getOwnedOffsets(table, read.partition()).startsBelow(read.nextOffset())))
+                .isPresent();
+    }
+
+    private static List<SourcePoint> toPoints(Stream<TaskStatus.PartitionStatus> reports) {
+        return reports.map(read -> new SourcePoint(read.partition(), read.nextOffset(), read.watermarkNanos()))
+                .toList();
+    }
+
+    private CompletableFuture<Catalog> releaseOffsets(int ownerId, String table) {
+        List<NodeMessage.HoldReply> replies = new ArrayList<>();
+        return control.updateCatalog(new ClusterControl.Hold.Readers(table, replies::add), (catalog, _) -> {
+            DataflowEntry owner = catalog.dataflows().get(ownerId);
+            if (owner == null) {
+                return CompletableFuture.completedFuture(List.of());
+            }
+            LOGGER.info("Dataflow {} is behind in {}, and releases its side outputs", ownerId, table);
+            List<SourcePoint> readPoints = toPoints(replies.stream()
+                    .filter(reply -> reply.catalogVersion() == catalog.version()
+                            && reply.task().dataflowId() == ownerId)
+                    .flatMap(reply -> reply.partitions().stream())
+                    .filter(read -> read.table().equals(table)));
+            return CompletableFuture.completedFuture(
+                    new SideOutputOwnership(catalog, table).listRelease(owner, readPoints));
+        });
+    }
+
+    /** A pass keeps the future offsets for as long as the stream has other dataflows, none of which can take them. */
+    private boolean isHandoverDue(List<DataflowEntry> dataflows, String table) {
+        return dataflows.stream().anyMatch(dataflow -> dataflow.isSideOutputPass() && dataflow.ownsFutureOffsets(table))
+                && (findSuccessor(dataflows, table).isPresent()
+                        || dataflows.stream().allMatch(DataflowEntry::isSideOutputPass));
+    }
+
+    private Optional<DataflowEntry> findSuccessor(List<DataflowEntry> dataflows, String table) {
+        return dataflows.stream()
+                .filter(dataflow -> dataflow.primary() && dataflow.error() == null)
+                .max(Comparator.comparingLong(dataflow -> control.getStatus().listPartitions(dataflow, table).stream()
+                        .mapToLong(TaskStatus.PartitionStatus::nextOffset)
+                        .sum()));
+    }
+
+    private CompletableFuture<Catalog> handOver(String table) {
+        StreamEntry stream = control.getCatalog().getStream(table);
+        ClusterControl.Update update =
+                (catalog, _) -> log.listOffsets(stream.table().topic()).thenApply(stored -> {
+                    List<DataflowEntry> dataflows = catalog.listDataflows(table);
+                    return isHandoverDue(dataflows, table)
+                            ? new SideOutputOwnership(catalog, table)
+                                    .listHandover(
+                                            findSuccessor(dataflows, table).orElse(null), stored)
+                            : List.of();
+                });
+        // Without this check, a deleted topic would cost a hold and a transaction in every poll.
+        return log.describeTopic(stream.table().topic())
+                .thenCompose(topic -> topic.filter(found -> found.id().equals(stream.topicId()))
+                                .isPresent()
+                        ? control.updateCatalog(new ClusterControl.Hold.Readers(table), update)
+                        : CompletableFuture.completedFuture(control.getCatalog()));
+    }
+
+    /** A pass takes no checkpoints, but each report has the offsets and the uncommitted bytes of one moment. */
+    private boolean isFinishedPass(DataflowEntry dataflow, String table) {
+        if (!dataflow.isSideOutputPass() || dataflow.ownsFutureOffsets(table)) {
+            return false;
+        }
+        ClusterStatus status = control.getStatus();
+        Predicate<TaskStatus> isFinished = task -> task.metrics().getOrDefault(TaskMetric.UNCOMMITTED_BYTES, 0L) == 0
+                && task.partitions().stream()
+                        .allMatch(read -> read.nextOffset()
+                                >= dataflow.getOwnedOffsets(table, read.partition())
+                                        .getEnd());
+        return dataflow.error() != null
+                || (status.isRunning(dataflow)
+                        && status.listTasks(dataflow).stream().allMatch(isFinished));
+    }
+}
