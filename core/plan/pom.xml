@@ -15,5 +15,9 @@
       <groupId>io.bullpen</groupId>
       <artifactId>bullpen-functions</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -36,9 +37,7 @@ final class SharedPane {
     }
 
     void addConsumer(Window window, List<AggregateCall> calls) {
-        paneNanos = LongStream.of(window.sizeNanos(), window.slideNanos(), window.offsetNanos())
-                .mapToObj(BigInteger::valueOf)
-                .reduce(paneNanos, BigInteger::gcd);
+        paneNanos = paneNanos.gcd(BigInteger.valueOf(new WindowGrid(window).getPanes().computeAlignmentNanos()));
         calls.forEach(call -> callsByName.put(call.name(), call));
         if (finerPane != null) {
             finerPane.addConsumer(window, calls);

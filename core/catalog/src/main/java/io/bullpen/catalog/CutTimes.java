@@ -1,5 +1,7 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.expression.TimeGrid;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Window;
@@ -20,7 +22,7 @@ public final class CutTimes {
 
     /** Lets queries that are created together share one cut. */
     public static long roundUpToSecond(long timeNanos) {
-        return roundUp(timeNanos, NANOS_PER_SECOND, 0);
+        return timeNanos == Long.MIN_VALUE ? timeNanos : timeNanos + Math.floorMod(-timeNanos, NANOS_PER_SECOND);
     }
 
     /**
@@ -57,10 +59,8 @@ public final class CutTimes {
         if (endNanos > suspended.outputStartNanos() && !haveEqualWindows(suspended, newPlan)) {
             // The rows of the windows that were open are in no result yet.
             for (Window window : listWindows(suspended.query().plan()).reversed()) {
-                endNanos = roundUp(
-                        endNanos - window.slideNanos() + 1,
-                        window.slideNanos(),
-                        window.offsetNanos() + window.sizeNanos());
+                TimeGrid panes = new WindowGrid(window).getPanes();
+endNanos = panes.getStartNanos(panes.getIndex(endNanos));
             }
         }
         return Math.max(endNanos, suspended.outputStartNanos());
@@ -79,13 +79,13 @@ public final class CutTimes {
     }
 
     private static long findWindowBoundary(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {
-        List<Window> windows = Stream.concat(listWindows(old.query().plan()).stream(), listWindows(newPlan).stream())
+        List<WindowGrid> windows = Stream.concat(listWindows(old.query().plan()).stream(), listWindows(newPlan).stream()).map(WindowGrid::new)
                 .toList();
         long candidateNanos = Math.max(earliestNanos, old.outputStartNanos());
         for (int round = 0; round < MAX_ALIGNMENT_ROUNDS; round++) {
             long previousNanos = candidateNanos;
-            for (Window window : windows) {
-                candidateNanos = roundUp(candidateNanos, getPeriodNanos(window), window.offsetNanos());
+            for (WindowGrid window : windows) {
+candidateNanos = candidateNanos == Long.MIN_VALUE ? candidateNanos : window.roundUpToStart(candidateNanos);
             }
             if (candidateNanos == previousNanos) {
                 return candidateNanos;
@@ -102,7 +102,7 @@ public final class CutTimes {
     }
 
     private static long sumSizes(List<Window> windows) {
-        return windows.stream().mapToLong(Window::sizeNanos).sum();
+        return windows.stream().map(WindowGrid::new).mapToLong(WindowGrid::computeMaxLengthNanos).sum();
     }
 
     /** Returns the time between the starts of consecutive windows. */
@@ -110,9 +110,5 @@ public final class CutTimes {
         return window.kind() == Window.Kind.HOP ? window.slideNanos() : window.sizeNanos();
     }
 
-    private static long roundUp(long timeNanos, long periodNanos, long offsetNanos) {
-        return timeNanos == Long.MIN_VALUE
-                ? timeNanos
-                : timeNanos + Math.floorMod(offsetNanos - Math.floorMod(timeNanos, periodNanos), periodNanos);
-    }
+    
 }

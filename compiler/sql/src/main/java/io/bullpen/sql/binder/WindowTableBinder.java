@@ -1,5 +1,8 @@
 package io.bullpen.sql.binder;
 
+import java.time.DateTimeException;
+import org.jspecify.annotations.Nullable;
+import java.time.ZoneId;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
@@ -24,12 +28,13 @@ final class WindowTableBinder {
             Duration.ofDays(MAX_LENGTH_DAYS).toNanos();
     private static final int MAX_WINDOWS_PER_ROW = 100_000;
     private static final int MIN_BOUND_PRECISION = 3;
+private static final String TIME_ZONE = "time_zone";
 
     private final BindingContext context;
     private final SqlCall call;
     private final Window.Kind kind;
 
-    /** The parameter names in order. Only the last, the offset, is optional. */
+    /** The parameter names in order. The last two are optional. */
     private final List<String> parameters;
 
     private final Map<String, SqlNode> arguments = new HashMap<>();
@@ -39,9 +44,9 @@ final class WindowTableBinder {
         this.call = call;
         String name = SqlNodes.getFunctionName(call);
         parameters = switch (name) {
-            case "TUMBLE" -> List.of("data", "timecol", "size", "offset");
-            case "HOP" -> List.of("data", "timecol", "slide", "size", "offset");
-            case "CUMULATE" -> List.of("data", "timecol", "step", "size", "offset");
+            case "TUMBLE" -> List.of("data", "timecol", "size", "offset", TIME_ZONE);
+            case "HOP" -> List.of("data", "timecol", "slide", "size", "offset", TIME_ZONE);
+            case "CUMULATE" -> List.of("data", "timecol", "step", "size", "offset", TIME_ZONE);
             default ->
                 throw context.createUnsupportedError(
                         call, "table function %s is not supported; use TUMBLE, HOP or CUMULATE".formatted(name));
@@ -108,7 +113,7 @@ final class WindowTableBinder {
             boolean isNamed = operand.getKind() == SqlKind.ARGUMENT_ASSIGNMENT;
             String name = isNamed
                     ? ((SqlCall) operand).operand(1).toString().toLowerCase(Locale.ROOT)
-                    : parameters.get(index);
+                    : derivePositionalName(index);
             if (!parameters.contains(name)
                     || arguments.put(name, SqlNodes.unwrapCall(operand, SqlKind.ARGUMENT_ASSIGNMENT)) != null) {
                 throw createSignatureError();
@@ -116,7 +121,12 @@ final class WindowTableBinder {
         }
     }
 
-    private void requireEventTime(Relation source) {
+    /** A string in the position of the offset is the time zone. */
+private String derivePositionalName(int index) {
+return parameters.get(index).equals("offset") && call.operand(index) instanceof SqlCharStringLiteral ? TIME_ZONE : parameters.get(index);
+}
+
+private void requireEventTime(Relation source) {
         if (!(getArgument("timecol") instanceof SqlCall descriptor
                 && SqlNodes.getFunctionName(descriptor).equals("DESCRIPTOR")
                 && descriptor.operandCount() == 1)) {
@@ -154,8 +164,25 @@ final class WindowTableBinder {
                             .formatted(sizeNanos / slideNanos, MAX_WINDOWS_PER_ROW, parameters.get(2)));
         }
         long periodNanos = kind == Window.Kind.CUMULATE ? sizeNanos : slideNanos;
-        return new Window(kind, sizeNanos, slideNanos, Math.floorMod(offsetNanos, periodNanos));
-    }
+        return new Window(kind, sizeNanos, slideNanos, Math.floorMod(offsetNanos, periodNanos), bindTimeZone());
+}
+
+private @Nullable String bindTimeZone() {
+SqlNode argument = arguments.get(TIME_ZONE);
+if (argument == null) {
+return null;
+}
+if (!(argument instanceof SqlCharStringLiteral literal)) {
+throw createSignatureError();
+}
+String name = literal.getValueAs(String.class);
+try {
+return ZoneId.of(name).getId();
+} catch (DateTimeException _) {
+throw context.createError(argument, SqlState.INVALID_PARAMETER_VALUE,
+"time zone '%s' does not exist; use an IANA name in its exact case, such as 'America/New_York'".formatted(name));
+}
+}
 
     private long bindLength(String parameter, long minimumNanos) {
         return new ExpressionBinder(context, NameScope.EMPTY)
@@ -173,11 +200,11 @@ final class WindowTableBinder {
     }
 
     private QueryException createSignatureError() {
-        String intervals = String.join(", ", parameters.subList(2, parameters.size() - 1));
+        String intervals = String.join(", ", parameters.subList(2, parameters.indexOf("offset")));
         return context.createError(
                 call,
                 SqlState.UNDEFINED_FUNCTION,
-                "the arguments of %1$s are invalid; write %1$s(TABLE t, DESCRIPTOR(time_column), %2$s [, offset])"
+                "the arguments of %1$s are invalid; write %1$s(TABLE t, DESCRIPTOR(time_column), %2$s [, offset] [, 'time zone'])"
                         .formatted(kind, intervals));
     }
 }

@@ -1,17 +1,25 @@
 package io.bullpen.plan.expression;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Stored;
 
 /**
- * A set of event-time windows, aligned to the Unix epoch plus {@code offsetNanos}.
+ * A set of event-time windows, aligned to 1970-01-01 00:00 plus {@code offsetNanos}. {@link WindowGrid} has their bounds.
  *
  * @param slideNanos the distance between consecutive window ends; for TUMBLE it equals {@code sizeNanos}
+ * @param timeZone the ID of the zone whose wall clock the windows follow, or null for UTC
  */
 public record Window(
         @Stored("kind") Kind kind,
         @Stored("sizeNanos") long sizeNanos,
         @Stored("slideNanos") long slideNanos,
-        @Stored("offsetNanos") long offsetNanos) {
+        @Stored("offsetNanos") long offsetNanos,
+@Stored(value = "timeZone", defaultJson = "null") @Nullable String timeZone) {
+public Window(Kind kind, long sizeNanos, long slideNanos, long offsetNanos) {
+this(kind, sizeNanos, slideNanos, offsetNanos, null);
+}
+
+
     /** The window table function. */
     public enum Kind {
         @Stored("TUMBLE")

@@ -1,5 +1,6 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -34,7 +35,7 @@ public final class RequiredHistory {
     /** Returns the bound in nanoseconds, or {@link #UNBOUNDED}. */
     public static long computeNanos(LogicalPlan plan) {
         return LongStream.concat(
-                        plan.getTimeRequirements().windows().stream().mapToLong(Window::sizeNanos),
+                        plan.getTimeRequirements().windows().stream().map(WindowGrid::new).mapToLong(WindowGrid::computeMaxLengthNanos),
                         plan.listNodes().stream().mapToLong(RequiredHistory::boundFrames))
                 .reduce(0, RequiredHistory::addBounds);
     }
@@ -96,7 +97,7 @@ public final class RequiredHistory {
             case LogicalNode.WindowAggregate aggregate ->
                 aggregate.windowStart().name().equals(name)
                                 || aggregate.windowEnd().name().equals(name)
-                        ? aggregate.window().sizeNanos()
+                        ? new WindowGrid(aggregate.window()).computeMaxLengthNanos()
                         : UNBOUNDED;
             case LogicalNode.Filter _, LogicalNode.LookupJoin _, LogicalNode.Over _, LogicalNode.WindowTopN _ ->
                 boundColumnSpan(name, node.getInputs().getFirst());

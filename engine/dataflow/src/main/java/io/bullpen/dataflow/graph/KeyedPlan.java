@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.plan.expression.TimeGrid;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
@@ -14,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * What the plan of a stateful operator says about its keys.
  *
  * @param sharedKeys the columns of the operator's shared key table; empty if it uses none
- * @param window the windows at whose ends all keys have results, or null if only rows cause results
+ * @param panes the intervals at whose ends all keys have results, or null if only rows cause results
  * @param retentionNanos how long after its last row a key's state matters
  */
 record KeyedPlan(
         List<Expression> keys,
         List<NamedExpression> sharedKeys,
         Routing placement,
-        @Nullable Window window,
+        @Nullable TimeGrid panes,
         long retentionNanos) {
     /** An evicted key of an OVER operator is assumed to stay on disk as long as one of a window with this slide. */
     private static final double FRAME_COLD_SECONDS = 10;
@@ -35,7 +37,7 @@ record KeyedPlan(
                         merge.keys().stream().map(NamedExpression::expression).toList(),
                         merge.keys(),
                         merge.placement(),
-                        merge.window(),
+                        new WindowGrid(merge.window()).getPanes(),
                         Long.MAX_VALUE);
             case PhysicalOperator.Over over ->
                 new KeyedPlan(over.keys(), List.of(), over.placement(), null, over.getRetentionNanos());
@@ -51,22 +53,14 @@ record KeyedPlan(
 
     /** Returns true if a window ends during {@code step}. */
     boolean endsWindow(Step step) {
-        return window != null
-                && countWindowEnds(window, step.start().timeNanos())
-                        != countWindowEnds(window, step.end().timeNanos());
+        return panes != null
+                && panes.getIndex( step.start().timeNanos())
+                        != panes.getIndex( step.end().timeNanos());
     }
 
     /** Returns about how long an evicted key stays on disk, by which an eviction's benefit is weighted. */
     double getColdSeconds() {
-        return window == null ? FRAME_COLD_SECONDS : Math.clamp(window.slideNanos() / 1e9, 1, MAX_COLD_SECONDS);
+        return panes == null ? FRAME_COLD_SECONDS : Math.clamp(panes.getPeriodNanos() / 1e9, 1, MAX_COLD_SECONDS);
     }
 
-    /** Counts the window ends up to {@code timeNanos}, from an arbitrary origin. */
-    private static long countWindowEnds(Window window, long timeNanos) {
-        long slideNanos = window.slideNanos();
-        long phaseNanos = Math.floorMod(
-                Math.floorMod(window.offsetNanos(), slideNanos) - slideNanos + window.sizeNanos() % slideNanos,
-                slideNanos);
-        return Math.floorDiv(timeNanos, slideNanos) - (Math.floorMod(timeNanos, slideNanos) < phaseNanos ? 1 : 0);
-    }
 }

@@ -65,7 +65,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
         super(
                 keyTable -> createOperator(node.operator(), keyTable, links),
                 keyed.sharedKeys(),
-                keyed.window() == null ? new SharedKeyTable(List.of()) : keyTables.apply(keyed.sharedKeys()),
+                keyed.panes() == null ? new SharedKeyTable(List.of()) : keyTables.apply(keyed.sharedKeys()),
                 memory);
         this.node = node;
         this.links = links;

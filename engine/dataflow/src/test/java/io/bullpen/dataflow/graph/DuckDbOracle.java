@@ -52,7 +52,19 @@ final class DuckDbOracle implements AutoCloseable {
               list_reduce(list_filter(l, lambda x: x IS NOT NULL), lambda mean, x: alpha * x + (1 - alpha) * mean) END;
             """;
 
-    private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+    /** Reads a zone's clock every 50 ms around the data, and finds the instants at which it reaches or skips a bound. */
+    private static final String WINDOW_BOUNDS = """
+            CREATE TABLE clocks AS
+            SELECT *, lag(millis) OVER (PARTITION BY zone ORDER BY bound) AS previous_millis FROM (
+              SELECT zone, bound, epoch_ms(timezone(zone, timezone('UTC', bound))) AS millis
+              FROM (SELECT make_timestamp((SELECT min(time_nanos) // 1000000000 FROM all_events) * 1000000 + i * 50000) AS bound
+                    FROM range(-1200, 2400) AS r(i)),
+                unnest(['UTC', 'America/New_York', 'Asia/Kathmandu']) AS z(zone));
+            CREATE MACRO list_bounds(period, phase, zone_name) AS TABLE
+            SELECT bound FROM clocks WHERE zone = zone_name AND (millis - phase) % period < greatest(1, millis - previous_millis);
+            """;
+
+private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
     private final Statement statement = connection.createStatement();
 
     DuckDbOracle(Workload workload, Scenario scenario) throws SQLException {
@@ -62,7 +74,8 @@ final class DuckDbOracle implements AutoCloseable {
             events.add(appendElements(Arrays.asList(row.values()), row.timeNanos(), (long) events.size()));
         }
         loadTable("all_events", appendColumns(workload.stream(), "time_nanos", "seq"), events);
-        statement.execute("""
+        statement.execute(WINDOW_BOUNDS);
+statement.execute("""
                 CREATE VIEW events AS FROM all_events
                 WHERE getvariable('start_nanos') <= time_nanos AND time_nanos < getvariable('end_nanos')
                 """);

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.Window;
 
 /**
@@ -9,18 +10,13 @@ import io.bullpen.plan.expression.Window;
 final class CumulativeAssembler implements WindowAssembler {
     private final PaneTable table;
     private final WindowSnapshots snapshots;
-    private final long panesPerPeriod;
-    private final long originIndex;
+private final WindowGrid windows;
 
-    CumulativeAssembler(Window window, PaneTable table, WindowSnapshots snapshots) {
-        if (window.sizeNanos() % window.slideNanos() != 0) {
-            throw new IllegalArgumentException("The size is not a multiple of the step in " + window);
-        }
-        this.table = table;
-        this.snapshots = snapshots;
-        panesPerPeriod = window.sizeNanos() / window.slideNanos();
-        originIndex = table.getGrid().getPaneIndex(window.offsetNanos());
-    }
+CumulativeAssembler(WindowGrid windows, PaneTable table, WindowSnapshots snapshots) {
+this.windows = windows;
+this.table = table;
+this.snapshots = snapshots;
+}
 
     @Override
     public void emitWindows(long emittedIndex, long limitIndex, WindowConsumer consumer) {
@@ -34,11 +30,11 @@ final class CumulativeAssembler implements WindowAssembler {
             for (Pane pane : table.listPanes(total.getIndex() + 1, endIndex)) {
                 mergePane(pane, total);
             }
-            long startIndex = total.getIndex() - Math.floorMod(total.getIndex() - originIndex, panesPerPeriod);
+            long startIndex = windows.findStartIndex(endIndex);
             for (GroupBatch batch : total.listBatches()) {
                 consumer.acceptGroups(batch, startIndex, endIndex);
             }
-            if (endIndex - startIndex == panesPerPeriod) {
+            if (endIndex == windows.findLastEndIndex(startIndex)) {
                 table.removePane(total);
             }
         }

@@ -14,9 +14,9 @@ abstract sealed class HopAssembler implements WindowAssembler permits MergingAss
 
     HopAssembler(Window window, PaneTable table) {
         this.table = table;
-        panesPerWindow = window.sizeNanos() / table.getGrid().paneNanos();
-        panesPerSlide = window.slideNanos() / table.getGrid().paneNanos();
-        originIndex = table.getGrid().getPaneIndex(window.offsetNanos());
+        panesPerWindow = window.sizeNanos() / table.getGrid().getPeriodNanos();
+        panesPerSlide = window.slideNanos() / table.getGrid().getPeriodNanos();
+        originIndex = table.getGrid().getIndex(window.offsetNanos());
     }
 
     static HopAssembler create(Window window, PaneTable table) {

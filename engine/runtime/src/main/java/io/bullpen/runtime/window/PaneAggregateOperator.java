@@ -1,5 +1,6 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
@@ -18,7 +19,7 @@ public final class PaneAggregateOperator extends PaneOperator {
     public PaneAggregateOperator(
             PhysicalOperator.PaneAggregate plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-        PaneGrid grid = new PaneGrid(plan.paneNanos(), 0);
+        TimeGrid grid = new TimeGrid(plan.paneNanos(), 0, null);
         super(new PaneTable(grid, keys, aggregates), plan.keys(), downstream);
         Function<InputBinder, AggregateTable.Input> inputs =
                 plan.combining() ? aggregates::bindPartials : aggregates::bindValues;
@@ -39,9 +40,9 @@ public final class PaneAggregateOperator extends PaneOperator {
 
     @Override
     void emitCompletedGroups(Step step) {
-        PaneGrid grid = table.getGrid();
+        TimeGrid grid = table.getGrid();
         long endNanos = step.end().timeNanos();
-        while (!table.isEmpty() && table.getOldestPane().getIndex() < grid.getPaneIndex(endNanos)) {
+        while (!table.isEmpty() && table.getOldestPane().getIndex() < grid.getIndex(endNanos)) {
             emitOldestPane(grid.getStartNanos(table.getOldestPane().getIndex() + 1) - 1);
         }
         if (step.cut() && !table.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.KeyTable;
@@ -16,7 +17,7 @@ final class PaneTable {
 
     private static final int CACHED_PANE_COUNT = 8;
 
-    private final PaneGrid grid;
+    private final TimeGrid grid;
     private final SharedKeyTable sharedKeys;
     private final AggregateTable aggregates;
 
@@ -30,14 +31,14 @@ final class PaneTable {
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
 
-    PaneTable(PaneGrid grid, SharedKeyTable sharedKeys, AggregateTable aggregates) {
+    PaneTable(TimeGrid grid, SharedKeyTable sharedKeys, AggregateTable aggregates) {
         this.grid = grid;
         this.sharedKeys = sharedKeys;
         this.aggregates = aggregates;
         keys = sharedKeys.getCurrentTable(0);
     }
 
-    PaneGrid getGrid() {
+    TimeGrid getGrid() {
         return grid;
     }
 
@@ -51,8 +52,8 @@ final class PaneTable {
     }
 
     void beginStep(Step step) {
-        stepFirstPaneIndex = grid.getPaneIndex(step.start().timeNanos());
-        stepLastPaneIndex = grid.getPaneIndex(step.end().timeNanos());
+        stepFirstPaneIndex = grid.getIndex(step.start().timeNanos());
+        stepLastPaneIndex = grid.getIndex(step.end().timeNanos());
     }
 
     /** Directs rows to the pane in which the step ended, until the next {@link #beginStep}. */
@@ -84,13 +85,13 @@ final class PaneTable {
         int firstRow = batch.rows()[0];
         int endRow = batch.rows()[batch.size() - 1] + 1;
         if (Runs.findRunEnd(times, firstRow, endRow) == endRow) {
-            assignGroups(getOrCreatePane(grid.getPaneIndex(times[firstRow])), keyIds, batch);
+            assignGroups(getOrCreatePane(grid.getIndex(times[firstRow])), keyIds, batch);
             return;
         }
         @Nullable Pane[] cachedPanes = new Pane[CACHED_PANE_COUNT];
         for (int i = 0; i < batch.size(); i++) {
             int row = batch.rows()[i];
-            long paneIndex = grid.getPaneIndex(times[row]);
+            long paneIndex = grid.getIndex(times[row]);
             int slot = (int) paneIndex & (CACHED_PANE_COUNT - 1);
             Pane pane = cachedPanes[slot];
             if (pane == null || pane.getIndex() != paneIndex) {

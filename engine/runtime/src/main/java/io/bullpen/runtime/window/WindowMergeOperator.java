@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.plan.expression.TimeGrid;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
@@ -15,7 +17,7 @@ import java.util.List;
 
 /** Runs {@link PhysicalOperator.WindowMerge}. A result has the last nanosecond of its window as its time. */
 public final class WindowMergeOperator extends PaneOperator implements StatefulOperator {
-    private final PaneGrid grid;
+    private final TimeGrid grid;
 
     private final RowGrouper input;
     private final WindowSnapshots snapshots;
@@ -34,7 +36,8 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
             PhysicalOperator.WindowMerge plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
 
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-        super(new PaneTable(PaneGrid.of(plan.window()), keys, aggregates), plan.keys(), downstream);
+        WindowGrid windows = new WindowGrid(plan.window());
+super(new PaneTable(windows.getPanes(), keys, aggregates), plan.keys(), downstream);
         grid = table.getGrid();
         snapshots = new WindowSnapshots(table);
         AggregateTable.Input partials = aggregates.bindPartials(binder);
@@ -43,7 +46,7 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
             snapshots.markChanged(batch.groups(), batch.size());
         });
         assembler = switch (plan.window().kind()) {
-            case TUMBLE, CUMULATE -> new CumulativeAssembler(plan.window(), table, snapshots);
+            case TUMBLE, CUMULATE -> new CumulativeAssembler(windows, table, snapshots);
             case HOP -> HopAssembler.create(plan.window(), table);
         };
 
@@ -65,7 +68,7 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
 
     @Override
     void emitCompletedGroups(Step step) {
-        long limitIndex = grid.getPaneIndex(step.end().timeNanos());
+        long limitIndex = grid.getIndex(step.end().timeNanos());
         if (limitIndex > emittedIndex) {
             if (restored) {
                 restored = false;

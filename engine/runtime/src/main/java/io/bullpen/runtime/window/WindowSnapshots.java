@@ -1,5 +1,6 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -134,7 +135,7 @@ final class WindowSnapshots {
 
     private void restorePane(
             ByteReader source, GroupCodec.Decoder decoder, long paneIndex, StatefulOperator.KeyFilter filter) {
-        PaneGrid grid = table.getGrid();
+        TimeGrid grid = table.getGrid();
         // Long.MIN_VALUE is the time of a group that has no value.
         Position paneStart =
                 Position.atTime(grid.isStartInRange(paneIndex) ? grid.getStartNanos(paneIndex) : Long.MIN_VALUE + 1);

@@ -1,5 +1,7 @@
 package io.bullpen.session.status;
 
+import io.bullpen.plan.expression.TimeGrid;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.value.ValueText;
@@ -34,11 +36,11 @@ public record FirstWindow(long endNanos, long omittedStartNanos) {
     }
 
     private static FirstWindow of(Window window, long startNanos) {
-        boolean cumulative = window.kind() == Window.Kind.CUMULATE;
-        long periodNanos = cumulative ? window.sizeNanos() : window.slideNanos();
-        long firstStartNanos = startNanos + Math.floorMod(window.offsetNanos() - startNanos, periodNanos);
-        return new FirstWindow(
-                firstStartNanos + (cumulative ? window.slideNanos() : window.sizeNanos()),
-                firstStartNanos - window.sizeNanos() + (firstStartNanos == startNanos ? periodNanos : 0));
-    }
+WindowGrid windows = new WindowGrid(window);
+TimeGrid panes = windows.getPanes();
+long firstIndex = panes.getIndex(windows.roundUpToStart(startNanos));
+return new FirstWindow(
+panes.getStartNanos(window.kind() == Window.Kind.CUMULATE ? firstIndex + 1 : windows.findLastEndIndex(firstIndex)),
+panes.getStartNanos(windows.findStartIndex(panes.getIndex(startNanos) + 1)));
+}
 }

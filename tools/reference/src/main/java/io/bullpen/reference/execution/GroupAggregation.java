@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Implements {@link LogicalNode.WindowAggregate} by adding each row to every window that contains it. */
 final class GroupAggregation implements RowOperator {
-    private final Window window;
+    private final WindowCalendar calendar;
     private final List<AggregateCall> calls;
     private final KeyedInput input;
     private final long queryStartNanos;
@@ -30,7 +30,7 @@ final class GroupAggregation implements RowOperator {
             LogicalNode.WindowAggregate node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
         this.parallelism = parallelism;
         this.queryStartNanos = queryStartNanos;
-        window = node.window();
+        calendar = new WindowCalendar(node.window());
         calls = node.calls();
         input = new KeyedInput(
                 interpreter.bindExpressions(RowOperators.listExpressions(node.keys())),
@@ -48,7 +48,7 @@ final class GroupAggregation implements RowOperator {
         // The rows of one slide belong to the same windows, which are independent of each other.
         input.evaluateRows(rows, output).stream()
                 .collect(Collectors.groupingBy(
-                        entry -> alignDown(entry.row().timeNanos(), window.slideNanos()),
+                        entry -> calendar.findSlideStart(entry.row().timeNanos()),
                         TreeMap::new,
                         Collectors.toList()))
                 .forEach((slideStartNanos, entries) ->
@@ -63,28 +63,11 @@ final class GroupAggregation implements RowOperator {
 
     /** Returns the windows that contain {@code time}, and opens those that are new. */
     private List<OpenWindow> openWindows(long time) {
-        long size = window.sizeNanos();
-        long slide = window.slideNanos();
-        List<OpenWindow> windows = new ArrayList<>();
-        if (window.kind() == Window.Kind.CUMULATE) {
-            long start = alignDown(time, size);
-            for (long end = start + size; end > time; end -= slide) {
-                windows.add(new OpenWindow(start, end, new HashMap<>()));
-            }
-        } else {
-            for (long start = alignDown(time, slide); start + size > time; start -= slide) {
-                windows.add(new OpenWindow(start, start + size, new HashMap<>()));
-            }
-        }
-        return windows.stream()
-                .filter(empty -> empty.startNanos() >= queryStartNanos)
-                .map(empty -> windowsByEnd.computeIfAbsent(empty.endNanos(), _ -> empty))
-                .toList();
-    }
-
-    private long alignDown(long timeNanos, long periodNanos) {
-        return timeNanos - Math.floorMod(timeNanos - window.offsetNanos(), periodNanos);
-    }
+return calendar.listWindows(time).stream()
+.filter(bounds -> bounds.startNanos() >= queryStartNanos)
+.map(bounds -> windowsByEnd.computeIfAbsent(bounds.endNanos(), end -> new OpenWindow(bounds.startNanos(), end, new HashMap<>())))
+.toList();
+}
 
     private void addEntries(OpenWindow open, List<KeyedInput.Entry> entries) {
         for (KeyedInput.Entry entry : entries) {

@@ -1,0 +1,81 @@
+package io.bullpen.reference.execution;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import io.bullpen.plan.expression.Window;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+/** Lists the windows that contain a time, by asking the time zone's rules about each bound. */
+final class WindowCalendar {
+    private final Window window;
+    private final ZoneRules rules;
+
+    record Bounds(long startNanos, long endNanos) {}
+
+    WindowCalendar(Window window) {
+        this.window = window;
+        rules = ZoneId.of(Objects.requireNonNullElse(window.timeZone(), "Z")).getRules();
+    }
+
+    /** Returns the start of the slide that contains {@code timeNanos}. The times of one slide are in the same windows. */
+    long findSlideStart(long timeNanos) {
+        return roundDown(timeNanos, window.slideNanos());
+    }
+
+    /** Returns the windows that contain {@code timeNanos}, in the order of their ends. */
+    List<Bounds> listWindows(long timeNanos) {
+        long startNanos = findSlideStart(timeNanos);
+        if (window.kind() == Window.Kind.CUMULATE) {
+            startNanos = roundDown(timeNanos, window.sizeNanos());
+        } else {
+            for (long count = window.sizeNanos() / window.slideNanos(); count > 1; count--) {
+                startNanos = findSlideStart(startNanos - 1);
+            }
+        }
+        Bounds first = new Bounds(startNanos, findSlideEnd(timeNanos));
+        return Stream.iterate(first, bounds -> bounds.startNanos() <= timeNanos && bounds.endNanos() < Long.MAX_VALUE, this::findNextWindow).toList();
+    }
+
+    Bounds findNextWindow(Bounds previous) {
+        return new Bounds(
+                window.kind() == Window.Kind.CUMULATE ? roundDown(previous.endNanos(), window.sizeNanos()) : findSlideEnd(previous.startNanos()),
+                findSlideEnd(previous.endNanos()));
+    }
+
+    private long findSlideEnd(long timeNanos) {
+        long laterNanos = findSlideStart(timeNanos);
+        while (findSlideStart(laterNanos) <= timeNanos) {
+            if (laterNanos > Long.MAX_VALUE - window.slideNanos()) {
+return Long.MAX_VALUE;
+}
+laterNanos += window.slideNanos();
+        }
+        long endNanos = findSlideStart(laterNanos);
+        while (findSlideStart(endNanos - 1) > timeNanos) {
+            endNanos = findSlideStart(endNanos - 1);
+        }
+        return endNanos;
+    }
+
+    private long roundDown(long timeNanos, long periodNanos) {
+        Instant instant = Instant.EPOCH.plusNanos(Math.max(0, timeNanos));
+        long localNanos = timeNanos + TimeUnit.SECONDS.toNanos(rules.getOffset(instant).getTotalSeconds());
+        long boundNanos = timeNanos - Math.floorMod(localNanos - window.offsetNanos(), periodNanos);
+        ZoneOffsetTransition change = rules.previousTransition(instant.plusNanos(1));
+        if (change == null || change.toEpochSecond() <= 0) {
+            return boundNanos;
+        }
+        long changeNanos = TimeUnit.SECONDS.toNanos(change.toEpochSecond());
+        long shiftNanos = change.getDuration().abs().toNanos();
+        if (boundNanos < changeNanos) {
+            boolean skipped = change.isGap() && boundNanos >= changeNanos - shiftNanos;
+            return skipped ? changeNanos : roundDown(changeNanos - 1, periodNanos);
+        }
+        boolean repeated = change.isOverlap() && boundNanos < changeNanos + shiftNanos;
+        return repeated && periodNanos > shiftNanos ? roundDown(boundNanos - 1, periodNanos) : boundNanos;
+    }
+}
