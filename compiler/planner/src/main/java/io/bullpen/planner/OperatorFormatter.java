@@ -209,7 +209,8 @@ final class OperatorFormatter {
     private static String formatWindow(Window window) {
         return window.kind() + "(" + formatDuration(window.sizeNanos())
                 + (window.kind() == Window.Kind.TUMBLE ? "" : " every " + formatDuration(window.slideNanos()))
-                + (window.offsetNanos() == 0 ? "" : " offset " + formatDuration(window.offsetNanos())) + (window.timeZone() == null ? "" : " in " + window.timeZone()) + ")";
+                + (window.offsetNanos() == 0 ? "" : " offset " + formatDuration(window.offsetNanos()))
+                + (window.timeZone() == null ? "" : " in " + window.timeZone()) + ")";
     }
 
     private static String formatDuration(long nanos) {

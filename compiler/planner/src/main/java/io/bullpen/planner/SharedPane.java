@@ -1,14 +1,13 @@
 package io.bullpen.planner;
 
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A PaneAggregate under construction. It has the calls of all its consumers, and a length that divides their windows. */
@@ -37,7 +36,8 @@ final class SharedPane {
     }
 
     void addConsumer(Window window, List<AggregateCall> calls) {
-        paneNanos = paneNanos.gcd(BigInteger.valueOf(new WindowGrid(window).getPanes().computeAlignmentNanos()));
+        paneNanos = paneNanos.gcd(
+                BigInteger.valueOf(new WindowGrid(window).getPanes().computeAlignmentNanos()));
         calls.forEach(call -> callsByName.put(call.name(), call));
         if (finerPane != null) {
             finerPane.addConsumer(window, calls);

@@ -1,10 +1,10 @@
 package io.bullpen.catalog;
 
-import io.bullpen.plan.expression.TimeGrid;
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.RequiredHistory;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class CutTimes {
             // The rows of the windows that were open are in no result yet.
             for (Window window : listWindows(suspended.query().plan()).reversed()) {
                 TimeGrid panes = new WindowGrid(window).getPanes();
-endNanos = panes.getStartNanos(panes.getIndex(endNanos));
+                endNanos = panes.getStartNanos(panes.getIndex(endNanos));
             }
         }
         return Math.max(endNanos, suspended.outputStartNanos());
@@ -79,13 +79,16 @@ endNanos = panes.getStartNanos(panes.getIndex(endNanos));
     }
 
     private static long findWindowBoundary(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {
-        List<WindowGrid> windows = Stream.concat(listWindows(old.query().plan()).stream(), listWindows(newPlan).stream()).map(WindowGrid::new)
+        List<WindowGrid> windows = Stream.concat(
+                        listWindows(old.query().plan()).stream(), listWindows(newPlan).stream())
+                .map(WindowGrid::new)
                 .toList();
         long candidateNanos = Math.max(earliestNanos, old.outputStartNanos());
         for (int round = 0; round < MAX_ALIGNMENT_ROUNDS; round++) {
             long previousNanos = candidateNanos;
             for (WindowGrid window : windows) {
-candidateNanos = candidateNanos == Long.MIN_VALUE ? candidateNanos : window.roundUpToStart(candidateNanos);
+                candidateNanos =
+                        candidateNanos == Long.MIN_VALUE ? candidateNanos : window.roundUpToStart(candidateNanos);
             }
             if (candidateNanos == previousNanos) {
                 return candidateNanos;
@@ -102,13 +105,14 @@ candidateNanos = candidateNanos == Long.MIN_VALUE ? candidateNanos : window.roun
     }
 
     private static long sumSizes(List<Window> windows) {
-        return windows.stream().map(WindowGrid::new).mapToLong(WindowGrid::computeMaxLengthNanos).sum();
+        return windows.stream()
+                .map(WindowGrid::new)
+                .mapToLong(WindowGrid::computeMaxLengthNanos)
+                .sum();
     }
 
     /** Returns the time between the starts of consecutive windows. */
     private static long getPeriodNanos(Window window) {
         return window.kind() == Window.Kind.HOP ? window.slideNanos() : window.sizeNanos();
     }
-
-    
 }

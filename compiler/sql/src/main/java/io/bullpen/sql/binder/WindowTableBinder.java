@@ -1,15 +1,14 @@
 package io.bullpen.sql.binder;
 
-import java.time.DateTimeException;
-import org.jspecify.annotations.Nullable;
-import java.time.ZoneId;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.sql.lexer.Timestamps;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +19,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a call of TUMBLE, HOP or CUMULATE. It adds no node, because GROUP BY later applies the window. */
 final class WindowTableBinder {
@@ -28,7 +28,7 @@ final class WindowTableBinder {
             Duration.ofDays(MAX_LENGTH_DAYS).toNanos();
     private static final int MAX_WINDOWS_PER_ROW = 100_000;
     private static final int MIN_BOUND_PRECISION = 3;
-private static final String TIME_ZONE = "time_zone";
+    private static final String TIME_ZONE = "time_zone";
 
     private final BindingContext context;
     private final SqlCall call;
@@ -122,11 +122,13 @@ private static final String TIME_ZONE = "time_zone";
     }
 
     /** A string in the position of the offset is the time zone. */
-private String derivePositionalName(int index) {
-return parameters.get(index).equals("offset") && call.operand(index) instanceof SqlCharStringLiteral ? TIME_ZONE : parameters.get(index);
-}
+    private String derivePositionalName(int index) {
+        return parameters.get(index).equals("offset") && call.operand(index) instanceof SqlCharStringLiteral
+                ? TIME_ZONE
+                : parameters.get(index);
+    }
 
-private void requireEventTime(Relation source) {
+    private void requireEventTime(Relation source) {
         if (!(getArgument("timecol") instanceof SqlCall descriptor
                 && SqlNodes.getFunctionName(descriptor).equals("DESCRIPTOR")
                 && descriptor.operandCount() == 1)) {
@@ -165,24 +167,27 @@ private void requireEventTime(Relation source) {
         }
         long periodNanos = kind == Window.Kind.CUMULATE ? sizeNanos : slideNanos;
         return new Window(kind, sizeNanos, slideNanos, Math.floorMod(offsetNanos, periodNanos), bindTimeZone());
-}
+    }
 
-private @Nullable String bindTimeZone() {
-SqlNode argument = arguments.get(TIME_ZONE);
-if (argument == null) {
-return null;
-}
-if (!(argument instanceof SqlCharStringLiteral literal)) {
-throw createSignatureError();
-}
-String name = literal.getValueAs(String.class);
-try {
-return ZoneId.of(name).getId();
-} catch (DateTimeException _) {
-throw context.createError(argument, SqlState.INVALID_PARAMETER_VALUE,
-"time zone '%s' does not exist; use an IANA name in its exact case, such as 'America/New_York'".formatted(name));
-}
-}
+    private @Nullable String bindTimeZone() {
+        SqlNode argument = arguments.get(TIME_ZONE);
+        if (argument == null) {
+            return null;
+        }
+        if (!(argument instanceof SqlCharStringLiteral literal)) {
+            throw createSignatureError();
+        }
+        String name = literal.getValueAs(String.class);
+        try {
+            return ZoneId.of(name).getId();
+        } catch (DateTimeException _) {
+            throw context.createError(
+                    argument,
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "time zone '%s' does not exist; use an IANA name in its exact case, such as 'America/New_York'"
+                            .formatted(name));
+        }
+    }
 
     private long bindLength(String parameter, long minimumNanos) {
         return new ExpressionBinder(context, NameScope.EMPTY)

@@ -1,16 +1,17 @@
 package io.bullpen.plan.expression;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.time.Instant;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Divides event time into consecutively numbered intervals, which start whenever a wall clock shows an offset plus a multiple
  * of a period. A start that the clock skips moves to the instant of the skip. One that the clock repeats counts twice only
@@ -70,12 +71,17 @@ public final class TimeGrid {
 
     /** Returns the period of the coarsest grid in UTC, without an offset, that has all starts of this one. */
     public long computeAlignmentNanos() {
-        return runStartNanos.longStream().mapToObj(BigInteger::valueOf).reduce(BigInteger.valueOf(periodNanos), BigInteger::gcd).longValueExact();
+        return runStartNanos
+                .longStream()
+                .mapToObj(BigInteger::valueOf)
+                .reduce(BigInteger.valueOf(periodNanos), BigInteger::gcd)
+                .longValueExact();
     }
 
     /** Returns the greatest length of {@code count} consecutive intervals. It changes only where one of its ends enters a run. */
     long computeMaxSpanNanos(long count) {
-        return runStartIndexes.longStream()
+        return runStartIndexes
+                .longStream()
                 .flatMap(index -> LongStream.of(index - count, index))
                 .map(first -> getStartNanos(first + count) - getStartNanos(first))
                 .reduce(count * periodNanos, Math::max);

@@ -1,7 +1,7 @@
 package io.bullpen.plan.expression;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Stored;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of event-time windows, aligned to 1970-01-01 00:00 plus {@code offsetNanos}. {@link WindowGrid} has their bounds.
@@ -14,11 +14,12 @@ public record Window(
         @Stored("sizeNanos") long sizeNanos,
         @Stored("slideNanos") long slideNanos,
         @Stored("offsetNanos") long offsetNanos,
-@Stored(value = "timeZone", defaultJson = "null") @Nullable String timeZone) {
-public Window(Kind kind, long sizeNanos, long slideNanos, long offsetNanos) {
-this(kind, sizeNanos, slideNanos, offsetNanos, null);
-}
 
+        @Stored(value = "timeZone", defaultJson = "null") @Nullable
+        String timeZone) {
+    public Window(Kind kind, long sizeNanos, long slideNanos, long offsetNanos) {
+        this(kind, sizeNanos, slideNanos, offsetNanos, null);
+    }
 
     /** The window table function. */
     public enum Kind {

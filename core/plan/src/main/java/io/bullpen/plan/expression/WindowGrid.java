@@ -1,6 +1,7 @@
 package io.bullpen.plan.expression;
 
 import java.math.BigInteger;
+
 /**
  * The bounds of the windows of a {@link Window}. A <em>pane</em> is an interval that no bound divides, and a window consists of
  * the panes from its <em>start index</em> to just before its <em>end index</em>.
@@ -13,7 +14,9 @@ public final class WindowGrid {
 
     public WindowGrid(Window window) {
         this.window = window;
-        long paneNanos = BigInteger.valueOf(window.sizeNanos()).gcd(BigInteger.valueOf(window.slideNanos())).longValueExact();
+        long paneNanos = BigInteger.valueOf(window.sizeNanos())
+                .gcd(BigInteger.valueOf(window.slideNanos()))
+                .longValueExact();
         long periodNanos = isCumulative() ? window.sizeNanos() : window.slideNanos();
         panes = new TimeGrid(paneNanos, window.offsetNanos(), window.timeZone());
         starts = periodNanos == paneNanos ? panes : new TimeGrid(periodNanos, window.offsetNanos(), window.timeZone());

@@ -1,6 +1,5 @@
 package io.bullpen.plan.logical;
 
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -8,7 +7,7 @@ import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
-import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.table.StreamTable;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +34,9 @@ public final class RequiredHistory {
     /** Returns the bound in nanoseconds, or {@link #UNBOUNDED}. */
     public static long computeNanos(LogicalPlan plan) {
         return LongStream.concat(
-                        plan.getTimeRequirements().windows().stream().map(WindowGrid::new).mapToLong(WindowGrid::computeMaxLengthNanos),
+                        plan.getTimeRequirements().windows().stream()
+                                .map(WindowGrid::new)
+                                .mapToLong(WindowGrid::computeMaxLengthNanos),
                         plan.listNodes().stream().mapToLong(RequiredHistory::boundFrames))
                 .reduce(0, RequiredHistory::addBounds);
     }

@@ -1,11 +1,13 @@
 package io.bullpen.plan.expression;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class WindowGridTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -31,11 +33,14 @@ class WindowGridTest {
                 new Window(Window.Kind.CUMULATE, size.toNanos(), minuteNanos, offset.toNanos(), zone))) {
             WindowGrid windows = new WindowGrid(window);
             TimeGrid panes = windows.getPanes();
-            long endIndex = windows.findLastEndIndex(panes.getIndex(Instant.EPOCH.until(time).toNanos()));
+            long endIndex = windows.findLastEndIndex(
+                    panes.getIndex(Instant.EPOCH.until(time).toNanos()));
 
             assertThat(Instant.EPOCH.plusNanos(panes.getStartNanos(endIndex))).isEqualTo(end);
-            assertThat(Instant.EPOCH.plusNanos(panes.getStartNanos(windows.findStartIndex(endIndex)))).isEqualTo(start);
-            assertThat(windows.computeMaxLengthNanos()).isGreaterThanOrEqualTo(start.until(end).toNanos());
+            assertThat(Instant.EPOCH.plusNanos(panes.getStartNanos(windows.findStartIndex(endIndex))))
+                    .isEqualTo(start);
+            assertThat(windows.computeMaxLengthNanos())
+                    .isGreaterThanOrEqualTo(start.until(end).toNanos());
         }
     }
 }

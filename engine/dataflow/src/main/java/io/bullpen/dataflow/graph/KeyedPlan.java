@@ -1,10 +1,9 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.plan.expression.TimeGrid;
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.TimeGrid;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
@@ -54,13 +53,12 @@ record KeyedPlan(
     /** Returns true if a window ends during {@code step}. */
     boolean endsWindow(Step step) {
         return panes != null
-                && panes.getIndex( step.start().timeNanos())
-                        != panes.getIndex( step.end().timeNanos());
+                && panes.getIndex(step.start().timeNanos())
+                        != panes.getIndex(step.end().timeNanos());
     }
 
     /** Returns about how long an evicted key stays on disk, by which an eviction's benefit is weighted. */
     double getColdSeconds() {
         return panes == null ? FRAME_COLD_SECONDS : Math.clamp(panes.getPeriodNanos() / 1e9, 1, MAX_COLD_SECONDS);
     }
-
 }

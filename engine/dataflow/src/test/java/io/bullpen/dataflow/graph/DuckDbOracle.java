@@ -64,7 +64,7 @@ final class DuckDbOracle implements AutoCloseable {
             SELECT bound FROM clocks WHERE zone = zone_name AND (millis - phase) % period < greatest(1, millis - previous_millis);
             """;
 
-private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+    private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
     private final Statement statement = connection.createStatement();
 
     DuckDbOracle(Workload workload, Scenario scenario) throws SQLException {
@@ -75,7 +75,7 @@ private final Connection connection = DriverManager.getConnection("jdbc:duckdb:"
         }
         loadTable("all_events", appendColumns(workload.stream(), "time_nanos", "seq"), events);
         statement.execute(WINDOW_BOUNDS);
-statement.execute("""
+        statement.execute("""
                 CREATE VIEW events AS FROM all_events
                 WHERE getvariable('start_nanos') <= time_nanos AND time_nanos < getvariable('end_nanos')
                 """);

@@ -1,7 +1,6 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.plan.expression.WindowGrid;
-import io.bullpen.plan.expression.Window;
 
 /**
  * Assembles CUMULATE windows, and TUMBLE windows as the case with one pane per period. The oldest pane of a period
@@ -10,13 +9,13 @@ import io.bullpen.plan.expression.Window;
 final class CumulativeAssembler implements WindowAssembler {
     private final PaneTable table;
     private final WindowSnapshots snapshots;
-private final WindowGrid windows;
+    private final WindowGrid windows;
 
-CumulativeAssembler(WindowGrid windows, PaneTable table, WindowSnapshots snapshots) {
-this.windows = windows;
-this.table = table;
-this.snapshots = snapshots;
-}
+    CumulativeAssembler(WindowGrid windows, PaneTable table, WindowSnapshots snapshots) {
+        this.windows = windows;
+        this.table = table;
+        this.snapshots = snapshots;
+    }
 
     @Override
     public void emitWindows(long emittedIndex, long limitIndex, WindowConsumer consumer) {

@@ -1,7 +1,7 @@
 package io.bullpen.runtime.window;
 
-import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.data.Position;
+import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;

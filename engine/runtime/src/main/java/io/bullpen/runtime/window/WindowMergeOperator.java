@@ -1,11 +1,11 @@
 package io.bullpen.runtime.window;
 
-import io.bullpen.plan.expression.TimeGrid;
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.TimeGrid;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;
@@ -37,7 +37,7 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
 
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
         WindowGrid windows = new WindowGrid(plan.window());
-super(new PaneTable(windows.getPanes(), keys, aggregates), plan.keys(), downstream);
+        super(new PaneTable(windows.getPanes(), keys, aggregates), plan.keys(), downstream);
         grid = table.getGrid();
         snapshots = new WindowSnapshots(table);
         AggregateTable.Input partials = aggregates.bindPartials(binder);

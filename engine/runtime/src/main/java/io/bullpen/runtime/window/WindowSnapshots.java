@@ -1,6 +1,5 @@
 package io.bullpen.runtime.window;
 
-import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -8,6 +7,7 @@ import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.window.aggregate.GroupCodec;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;

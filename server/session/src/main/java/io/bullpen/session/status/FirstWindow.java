@@ -1,8 +1,8 @@
 package io.bullpen.session.status;
 
 import io.bullpen.plan.expression.TimeGrid;
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.value.ValueText;
 import java.time.Duration;
@@ -36,11 +36,12 @@ public record FirstWindow(long endNanos, long omittedStartNanos) {
     }
 
     private static FirstWindow of(Window window, long startNanos) {
-WindowGrid windows = new WindowGrid(window);
-TimeGrid panes = windows.getPanes();
-long firstIndex = panes.getIndex(windows.roundUpToStart(startNanos));
-return new FirstWindow(
-panes.getStartNanos(window.kind() == Window.Kind.CUMULATE ? firstIndex + 1 : windows.findLastEndIndex(firstIndex)),
-panes.getStartNanos(windows.findStartIndex(panes.getIndex(startNanos) + 1)));
-}
+        WindowGrid windows = new WindowGrid(window);
+        TimeGrid panes = windows.getPanes();
+        long firstIndex = panes.getIndex(windows.roundUpToStart(startNanos));
+        return new FirstWindow(
+                panes.getStartNanos(
+                        window.kind() == Window.Kind.CUMULATE ? firstIndex + 1 : windows.findLastEndIndex(firstIndex)),
+                panes.getStartNanos(windows.findStartIndex(panes.getIndex(startNanos) + 1)));
+    }
 }

@@ -60,8 +60,8 @@ final class SimulatedClient {
             "SELECT window_end, COUNT(DISTINCT name) AS c, SUM(amount) AS s FROM " + HOP.replace("HOP", "CUMULATE")
                     + " GROUP BY window_start, window_end",
             "SELECT name, window_end, SUM(amount) AS s FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.7' SECOND,"
-+ " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end",
-"SELECT name, MAX(s) OVER (PARTITION BY name ORDER BY window_time ROWS 2 PRECEDING) AS v FROM " + SUMS,
+                    + " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end",
+            "SELECT name, MAX(s) OVER (PARTITION BY name ORDER BY window_time ROWS 2 PRECEDING) AS v FROM " + SUMS,
             "SELECT name, window_end, s FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY s DESC) AS r FROM "
                     + SUMS + ") WHERE r <= 2");
 

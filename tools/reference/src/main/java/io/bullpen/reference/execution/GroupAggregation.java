@@ -1,7 +1,6 @@
 package io.bullpen.reference.execution;
 
 import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Interpreter;
@@ -48,9 +47,7 @@ final class GroupAggregation implements RowOperator {
         // The rows of one slide belong to the same windows, which are independent of each other.
         input.evaluateRows(rows, output).stream()
                 .collect(Collectors.groupingBy(
-                        entry -> calendar.findSlideStart(entry.row().timeNanos()),
-                        TreeMap::new,
-                        Collectors.toList()))
+                        entry -> calendar.findSlideStart(entry.row().timeNanos()), TreeMap::new, Collectors.toList()))
                 .forEach((slideStartNanos, entries) ->
                         parallelism.forEach(openWindows(slideStartNanos), open -> addEntries(open, entries)));
         while (!windowsByEnd.isEmpty() && windowsByEnd.firstKey() <= watermarkNanos) {
@@ -63,11 +60,12 @@ final class GroupAggregation implements RowOperator {
 
     /** Returns the windows that contain {@code time}, and opens those that are new. */
     private List<OpenWindow> openWindows(long time) {
-return calendar.listWindows(time).stream()
-.filter(bounds -> bounds.startNanos() >= queryStartNanos)
-.map(bounds -> windowsByEnd.computeIfAbsent(bounds.endNanos(), end -> new OpenWindow(bounds.startNanos(), end, new HashMap<>())))
-.toList();
-}
+        return calendar.listWindows(time).stream()
+                .filter(bounds -> bounds.startNanos() >= queryStartNanos)
+                .map(bounds -> windowsByEnd.computeIfAbsent(
+                        bounds.endNanos(), end -> new OpenWindow(bounds.startNanos(), end, new HashMap<>())))
+                .toList();
+    }
 
     private void addEntries(OpenWindow open, List<KeyedInput.Entry> entries) {
         for (KeyedInput.Entry entry : entries) {

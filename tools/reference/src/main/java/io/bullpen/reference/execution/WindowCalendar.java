@@ -1,14 +1,15 @@
 package io.bullpen.reference.execution;
 
-import java.time.Instant;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import io.bullpen.plan.expression.Window;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
 /** Lists the windows that contain a time, by asking the time zone's rules about each bound. */
 final class WindowCalendar {
     private final Window window;
@@ -37,12 +38,18 @@ final class WindowCalendar {
             }
         }
         Bounds first = new Bounds(startNanos, findSlideEnd(timeNanos));
-        return Stream.iterate(first, bounds -> bounds.startNanos() <= timeNanos && bounds.endNanos() < Long.MAX_VALUE, this::findNextWindow).toList();
+        return Stream.iterate(
+                        first,
+                        bounds -> bounds.startNanos() <= timeNanos && bounds.endNanos() < Long.MAX_VALUE,
+                        this::findNextWindow)
+                .toList();
     }
 
     Bounds findNextWindow(Bounds previous) {
         return new Bounds(
-                window.kind() == Window.Kind.CUMULATE ? roundDown(previous.endNanos(), window.sizeNanos()) : findSlideEnd(previous.startNanos()),
+                window.kind() == Window.Kind.CUMULATE
+                        ? roundDown(previous.endNanos(), window.sizeNanos())
+                        : findSlideEnd(previous.startNanos()),
                 findSlideEnd(previous.endNanos()));
     }
 
@@ -50,9 +57,9 @@ final class WindowCalendar {
         long laterNanos = findSlideStart(timeNanos);
         while (findSlideStart(laterNanos) <= timeNanos) {
             if (laterNanos > Long.MAX_VALUE - window.slideNanos()) {
-return Long.MAX_VALUE;
-}
-laterNanos += window.slideNanos();
+                return Long.MAX_VALUE;
+            }
+            laterNanos += window.slideNanos();
         }
         long endNanos = findSlideStart(laterNanos);
         while (findSlideStart(endNanos - 1) > timeNanos) {
@@ -63,7 +70,8 @@ laterNanos += window.slideNanos();
 
     private long roundDown(long timeNanos, long periodNanos) {
         Instant instant = Instant.EPOCH.plusNanos(Math.max(0, timeNanos));
-        long localNanos = timeNanos + TimeUnit.SECONDS.toNanos(rules.getOffset(instant).getTotalSeconds());
+        long localNanos =
+                timeNanos + TimeUnit.SECONDS.toNanos(rules.getOffset(instant).getTotalSeconds());
         long boundNanos = timeNanos - Math.floorMod(localNanos - window.offsetNanos(), periodNanos);
         ZoneOffsetTransition change = rules.previousTransition(instant.plusNanos(1));
         if (change == null || change.toEpochSecond() <= 0) {
