@@ -42,3 +42,28 @@ tasks. The interval counts from the previous start: a generation that took a min
 
 Each failure used to count against a worker, and two exclude it. A dataflow that failed for its own reasons thus restarted all the others. A failure that names
 a topic or an operator now counts against none.
+
+## The end of a failed query
+
+Ending at the checkpoint leaves each partition committed to another time. A drop kept that, so a window could have the results of
+only some keys. Another definition skipped what each partition had, which loses or repeats rows if its keys or windows differ.
+
+| Option | Outcome |
+| --- | --- |
+| Start the successor at the latest position, and report a gap | Rejected. The missing rows can be computed. |
+| Let the next generation write them | Rejected. A writer committed that step, so no operator throws below it, but a refusing topic would stop the other queries again. |
+| Let the statement add a version of the old definition that ends at the latest position | Chosen. It is an ordinary resumption with a recorded end, in a dataflow of its own. |
+
+A statement that follows `RESUME` closely had the same fault, so no cut of that query lies below the position either. The verifier
+computes a failed query up to there, and requires only the rows below the checkpoint.
+
+## A missing node
+
+Comparing the checkpoint's node IDs with the previous plan would need that plan, and would miss a plan change that loses a node. Instead,
+after all restores, no node of a query that started before the cut may be new.
+
+## Believing a deletion
+
+A client retried a missing partition for 5 s, because brokers learn of a new topic one by one. But a writer uses only topics whose
+creation has waited for every broker, so 0.1 s of retries suffice. Dropping the deleted topic's rows inside the transaction would avoid
+the restart too. It was rejected, because a consumer that follows the query to its new topic would miss them.

@@ -52,7 +52,17 @@ Two things could have destroyed the evidence. A new leader truncates the positio
 the open transactions, and does not truncate while an aborted writer is unfenced. And an interrupted repair looks like an
 ordinary abort, so it marks itself with a transaction timeout of 59,999 ms, the only value that a client can store at the coordinator.
 
-One race remains: a timeout that aborts the transaction completely between the fencer's two requests, a few milliseconds apart.
+A third was a race. If the timeout aborted the transaction between the fencer's `DescribeTransactions` and the `InitProducerId`
+that was meant to abort it, that request succeeded and erased the record of the abort.
+
+| option | finding |
+| --- | --- |
+| Send it with the timeout of 59,999 ms | A transaction that committed in between would then look aborted, and its hanging partitions would be aborted |
+| Remember the unexpected success in the fencer | A crash of the leader loses that |
+| Send it with an epoch that no writer has | **Chosen.** The coordinator aborts an open transaction before it compares the epoch, and otherwise refuses the request |
+
+The test aborts the transaction after each of the fencer's first responses in turn. The final request is still unconditional. To hide a split
+there, a stopped task would have to begin a transaction, all brokers crash, and its 60 s pass, all while the fencer is paused between two requests.
 
 ## An omitted marker
 

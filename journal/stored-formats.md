@@ -31,3 +31,18 @@ All 261 distinct stored names of version 1 occur in the fixtures. Changing the l
 - Two attempts to provoke a switch from `key` to `two-phase` failed; with this feed the coordinator only split keys. The
   recorder therefore writes that plan version through the release's `recordAtCut`.
 - No fixture has a placement with limited parallelism, which the planner chooses only for hundreds of tasks.
+
+## Records that the first release has read
+
+Later decoders accept more zones and epochs, prefer exact field names, and apply Avro's unit. A replay after the upgrade could therefore
+count a record that was already in the rejected topic, and its time could make others late without a side output.
+
+| option | finding |
+| --- | --- |
+| Reject again what the rejected topic lists | Does not cover misread values, and that topic has a retention |
+| Keep the old rules for old tables forever | Their producers' valid records would stay rejected |
+| Old rules below the stored read positions | Committed results can depend on records that their reader never stored |
+| Old rules below the end offsets at the upgrade | Chosen. A stored table defaults to the old rules everywhere, so nothing has to wait until those offsets are recorded |
+
+The fixture `input-rules` has such records between the release's last checkpoint and its last commit. A second test found that a running
+reader kept its decoder, and with it the old rules, after the offsets were recorded.

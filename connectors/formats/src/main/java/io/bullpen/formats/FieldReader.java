@@ -29,16 +29,21 @@ public final class FieldReader {
 
     private final EpochUnit epochUnit;
     private final NumberParser textNumber = new NumberParser();
-    private final TimestampParser timestamps = new TimestampParser();
+    private final TimestampParser timestamps;
+    private final boolean legacy;
     private final @Nullable PendingStrings strings;
     private int firstRow;
     private int reservedEnd;
 
     /** {@code timestampUnitNanos} is the table's {@code 'timestamp-unit'}. */
-    FieldReader(Column column, @Nullable Long timestampUnitNanos) {
+    FieldReader(Column column, @Nullable Long timestampUnitNanos, boolean legacy) {
+        this.legacy = legacy;
+        timestamps = new TimestampParser(legacy);
+        SqlType type = column.type();
         domain = new ColumnDomain(column);
-        epochUnit = EpochUnit.ofPrecision(column.type()).applyOption(timestampUnitNanos);
-        target = new Vector(column.type());
+        epochUnit = (legacy ? EpochUnit.ofAssumed(type, type.getResolutionNanos()) : EpochUnit.ofPrecision(type))
+                .applyOption(timestampUnitNanos);
+        target = new Vector(type);
         strings = domain.kind == TypeKind.VARCHAR ? new PendingStrings() : null;
     }
 
@@ -51,6 +56,11 @@ public final class FieldReader {
             }
             reader.target.setMark(row, Vector.NULL);
         }
+    }
+
+    /** Returns true if the column is read as release 0.1.0 read it. docs/upgrading.md lists the differences. */
+    public boolean isLegacy() {
+        return legacy;
     }
 
     public Column getColumn() {
@@ -160,10 +170,7 @@ public final class FieldReader {
                     storeBigDecimal(number.toBigDecimal(source), row);
                 }
             }
-            case TIMESTAMP ->
-                words[row] = number.isCompact()
-                        ? epochUnit.convertEpoch(number.getUnscaled(), number.getScale())
-                        : epochUnit.convertEpoch(number.toBigDecimal(source));
+            case TIMESTAMP -> words[row] = convertEpoch(number, source);
             default -> words[row] = domain.checkRange(number.toLong(source));
         }
     }
@@ -199,6 +206,15 @@ public final class FieldReader {
             strings.ensureCapacity(endRow - firstRow);
         }
         reservedEnd = endRow;
+    }
+
+    private long convertEpoch(NumberParser number, byte[] source) throws InvalidRecordException {
+        if (legacy) {
+            return epochUnit.convertEpoch(number.toLong(source), 0);
+        }
+        return number.isCompact()
+                ? epochUnit.convertEpoch(number.getUnscaled(), number.getScale())
+                : epochUnit.convertEpoch(number.toBigDecimal(source));
     }
 
     private void storeFiniteDouble(double value, int row) throws InvalidRecordException {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,12 @@ public final class RecordDecoder {
     private final IntArrayList validRows = new IntArrayList();
     private final IntArrayList recordIndexes = new IntArrayList();
     private final SchemaHistory.@Nullable ColumnAddition addition;
-    private final Supplier<RecordDecoder> predecessorFactory;
+    private final StreamTable table;
+    private final SchemaHistory history;
+    private final boolean legacy;
+
+    /** Decodes the records that keep the rules of release 0.1.0. */
+    private @Nullable RecordDecoder legacyDecoder;
 
     /** Decodes the columns that the table had before {@link #addition}. */
     private @Nullable RecordDecoder predecessor;
@@ -46,7 +50,15 @@ public final class RecordDecoder {
     private int batchLimit = RecordValues.CAPACITY;
 
     public RecordDecoder(StreamTable table, SchemaHistory history) {
-        List<FieldReader> readers = RowDecoder.createReaders(table.columns(), table.timestampUnitNanos());
+        this(table, history, /* legacy= */ false);
+    }
+
+    private RecordDecoder(StreamTable table, SchemaHistory history, boolean legacy) {
+        this.table = table;
+        this.history = history;
+        this.legacy = legacy;
+        List<FieldReader> readers = RowDecoder.createReaders(
+                table.columns(), table.timestampUnitNanos(), index -> legacy && history.isOriginalColumn(index));
         List<MetadataReader> metadataReaders = new ArrayList<>();
         for (int index = 0; index < readers.size(); index++) {
             if (table.sources().get(index) instanceof ColumnSource.Metadata source) {
@@ -65,8 +77,6 @@ public final class RecordDecoder {
                 .findFirst()
                 .orElse(null);
         columnCount = readers.size();
-        predecessorFactory = () -> new RecordDecoder(
-                table.retainColumns(Objects.requireNonNull(addition).firstIndex()), history);
     }
 
     /**
@@ -74,6 +84,9 @@ public final class RecordDecoder {
      * {@link RowDecoder#decodeRows} does. Returns their number, and leaves the cursor where it was.
      */
     public int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+        if (!legacy && history.isLegacyRecord(partition, record.getOffset())) {
+            return decodeLegacyRecords(partition, record, maxCount, columns, firstRow);
+        }
         lastRows = rows;
         if (addition == null || !addition.followsRecord(partition, record.getOffset())) {
             return decodeAllColumns(partition, record, maxCount, columns, firstRow);
@@ -89,9 +102,26 @@ public final class RecordDecoder {
         return validCount > 0 ? validCount : decodeEarlierColumns(partition, record, columns, firstRow);
     }
 
+    private int decodeLegacyRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+        if (legacyDecoder == null) {
+            legacyDecoder = new RecordDecoder(table, history, /* legacy= */ true);
+        }
+        record.peekValues(values, maxCount);
+        int legacyCount = 1;
+        for (int index = 1; index < values.getCount(); index++) {
+            record.advance();
+            legacyCount += history.isLegacyRecord(partition, record.getOffset()) ? 1 : 0;
+        }
+        record.rewind(values.getCount() - 1);
+        int count = legacyDecoder.decodeRecords(partition, record, legacyCount, columns, firstRow);
+        lastRows = legacyDecoder.lastRows;
+        return count;
+    }
+
     private int decodeEarlierColumns(int partition, RecordCursor record, Vector[] columns, int firstRow) {
         if (predecessor == null) {
-            predecessor = predecessorFactory.get();
+            predecessor = new RecordDecoder(
+                    table.retainColumns(Objects.requireNonNull(addition).firstIndex()), history, legacy);
         }
         predecessor.decodeRecords(partition, record, 1, columns, firstRow);
         lastRows = predecessor.lastRows;

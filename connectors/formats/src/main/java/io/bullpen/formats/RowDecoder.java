@@ -11,7 +11,9 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +54,11 @@ public final class RowDecoder {
 
     /** Returns a decoder of the columns of {@code table} that lie in the record's value. */
     public static RowDecoder create(StreamTable table, SchemaHistory history) {
-        return create(table, history, createReaders(table.columns(), table.timestampUnitNanos()), parser -> parser);
+        return create(
+                table,
+                history,
+                createReaders(table.columns(), table.timestampUnitNanos(), _ -> false),
+                parser -> parser);
     }
 
     /** {@code extension} adds the METADATA columns to the parser of the value. */
@@ -79,13 +85,14 @@ public final class RowDecoder {
 
     /** Returns a decoder of what a {@link RowEncoder} of {@code format} and {@code columns} writes. */
     public static RowDecoder createForResults(DataFormat format, List<Column> columns) {
-        List<FieldReader> readers = createReaders(columns, null);
+        List<FieldReader> readers = createReaders(columns, null, _ -> false);
         return new RowDecoder(RecordFormat.of(format).createResultParser(readers), readers, List.of(), readers);
     }
 
-    static List<FieldReader> createReaders(List<Column> columns, @Nullable Long timestampUnitNanos) {
-        return columns.stream()
-                .map(column -> new FieldReader(column, timestampUnitNanos))
+    static List<FieldReader> createReaders(
+            List<Column> columns, @Nullable Long timestampUnitNanos, IntPredicate isLegacyColumn) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> new FieldReader(columns.get(index), timestampUnitNanos, isLegacyColumn.test(index)))
                 .toList();
     }
 

@@ -17,10 +17,16 @@ final class TimestampParser {
     private static final int SECONDS_PER_DAY = 86_400;
 
     private final byte[] cachedMinute = "1970-01-01T00:00".getBytes(StandardCharsets.US_ASCII);
+    private final boolean legacy;
     private long cachedEpochSecond;
     private int start;
     private int index;
     private int end;
+
+    /** A {@code legacy} parser accepts only the zones {@code Z} and {@code (+|-)HH:mm}, without a space. */
+    TimestampParser(boolean legacy) {
+        this.legacy = legacy;
+    }
 
     /** Returns true if the text has both hyphens of a date, which no number has. */
     static boolean startsWithDate(byte[] text, int start, int end) {
@@ -72,6 +78,7 @@ final class TimestampParser {
     }
 
     private int readOffset(byte[] text) throws InvalidRecordException {
+        checkSyntax(!legacy || (end - index == "+HH:mm".length() && text[index + "+HH".length()] == ':'), text);
         trySkip(text, ' ');
         if (trySkip(text, 'Z')) {
             return 0;

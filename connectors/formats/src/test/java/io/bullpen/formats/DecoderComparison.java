@@ -44,7 +44,12 @@ final class DecoderComparison {
 
     DecoderComparison(StreamTable table, SchemaHistory history) {
         this.table = table;
-        decoder = RowDecoder.create(table, history);
+        decoder = RowDecoder.create(
+                table,
+                history,
+                RowDecoder.createReaders(
+                        table.columns(), table.timestampUnitNanos(), _ -> history.isLegacyRecord(0, 0)),
+                parser -> parser);
         reference = new SourceDecoder(table, history);
         vectors = RandomRows.createVectors(table.columns(), 1 + RecordValues.CAPACITY);
     }

@@ -68,6 +68,12 @@ public final class KafkaLogService implements LogService {
     /** An appender's topic may have Kafka's default {@code max.message.bytes} of 1 MiB. */
     private static final int APPENDER_BATCH_BYTES = 1000 << 10;
 
+    /**
+     * {@link #createTopic} waits until every broker knows the topic, so a writer believes its deletion after about ten answers,
+     * from each broker in turn. The other queries of its transaction wait meanwhile.
+     */
+    private static final Duration WRITER_PROPAGATION_TIMEOUT = Duration.ofMillis(100);
+
     private static final int MAX_IDLE_SESSION_COUNT = 8;
 
     private static final Map<String, String> SECRET_PROVIDERS = Map.of(
@@ -267,11 +273,12 @@ public final class KafkaLogService implements LogService {
         return openProducer(
                 "open the writer \"%s\"".formatted(transactionalId),
                 WRITER_BATCH_BYTES,
+                retryPolicy.withPropagationTimeout(WRITER_PROPAGATION_TIMEOUT),
                 (session, encoder) -> new KafkaLogWriter(session, encoder, transactionalId));
     }
 
     public CompletableFuture<LogAppender> openAppender() {
-        return openProducer("open an appender", APPENDER_BATCH_BYTES, KafkaLogAppender::new);
+        return openProducer("open an appender", APPENDER_BATCH_BYTES, retryPolicy, KafkaLogAppender::new);
     }
 
     /** Also closes every reader, writer and appender. */
@@ -300,8 +307,11 @@ public final class KafkaLogService implements LogService {
     }
 
     private <P> CompletableFuture<P> openProducer(
-            String action, int maxBatchBytes, BiFunction<BrokerSession, BatchEncoder, P> constructor) {
-        BrokerSession session = openSession(MemoryPool.NONE);
+            String action,
+            int maxBatchBytes,
+            RetryPolicy policy,
+            BiFunction<BrokerSession, BatchEncoder, P> constructor) {
+        BrokerSession session = openSession(MemoryPool.NONE, policy);
         return session.submitOperation(
                         action,
                         () -> constructor.apply(session, new BatchEncoder(pagePool, compression, maxBatchBytes)))
@@ -313,7 +323,11 @@ public final class KafkaLogService implements LogService {
     }
 
     private BrokerSession openSession(MemoryPool responseMemory) {
-        BrokerSession session = new BrokerSession(configuration, retryPolicy, health, responseMemory, sessions::remove);
+        return openSession(responseMemory, retryPolicy);
+    }
+
+    private BrokerSession openSession(MemoryPool responseMemory, RetryPolicy policy) {
+        BrokerSession session = new BrokerSession(configuration, policy, health, responseMemory, sessions::remove);
         sessions.add(session);
         return session;
     }

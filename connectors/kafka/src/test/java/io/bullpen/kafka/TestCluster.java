@@ -72,12 +72,16 @@ final class TestCluster implements AutoCloseable {
 
     /** Returns a session that the calling thread uses directly. */
     BrokerSession openSession() {
+        return openSession(MemoryPool.NONE);
+    }
+
+    BrokerSession openSession(MemoryPool responseMemory) {
         var configuration = new AdminClientConfig(addAddresses(Map.of()));
         return new BrokerSession(
                 configuration,
                 new RetryPolicy(Duration.ofSeconds(60), Duration.ofSeconds(5)),
                 new BrokerHealth(configuration),
-                MemoryPool.NONE,
+                responseMemory,
                 _ -> {});
     }
 

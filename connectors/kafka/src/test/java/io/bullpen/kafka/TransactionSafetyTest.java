@@ -18,10 +18,13 @@ import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.FetchClient;
 import io.bullpen.kafka.producer.BatchSender;
 import io.bullpen.kafka.producer.TransactionCoordinatorClient;
+import io.bullpen.kafka.producer.WriterFencer;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.FeatureUpdate;
@@ -30,6 +33,8 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.memory.SimpleMemoryPool;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -62,6 +67,9 @@ class TransactionSafetyTest {
     private final TransactionCoordinatorClient coordinator = new TransactionCoordinatorClient(session, name);
     private final BatchEncoder encoder = new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20);
     private ProducerIdentity producer = coordinator.initializeProducer();
+
+    /** The number of epochs by which the sender of a commit marker precedes the current coordinator. */
+    private int markerCoordinatorAge;
 
     TransactionSafetyTest(short transactionVersion) {
         this.transactionVersion = transactionVersion;
@@ -146,6 +154,31 @@ class TransactionSafetyTest {
         cluster.log.awaitCommits(List.of(name)).join();
         assertThat(cluster.readValues(partitions.getFirst())).containsExactly("other", "second", "third");
         assertThat(cluster.readValues(partitions.getLast())).containsExactly("second", "third", "other");
+    }
+
+    /** A session allocates the memory of a response after the broker has answered, and before the next request. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6})
+    void completesASplitTransactionThatTimesOutDuringTheFencing(int responseNumber) {
+        markerCoordinatorAge = 1;
+        splitTransaction(partitions.getLast());
+        AtomicInteger responseCount = new AtomicInteger();
+        MemoryPool memory = new SimpleMemoryPool(1 << 30, 1 << 24, false, null) {
+            @Override
+            public ByteBuffer tryAllocate(int byteCount) {
+                if (responseCount.incrementAndGet() == responseNumber) {
+                    tryAbortTransaction();
+                    cluster.readValues(partitions.getFirst());
+                }
+                return super.tryAllocate(byteCount);
+            }
+        };
+
+        try (BrokerSession fencerSession = cluster.openSession(memory)) {
+            new WriterFencer(fencerSession, List.of(name)).fenceWriters(List.of(name));
+        }
+
+        assertValues("second", "third");
     }
 
     @Test
@@ -277,11 +310,15 @@ class TransactionSafetyTest {
                         .getBatches());
     }
 
-    /** Leaves the coordinator in the same state as a transaction timeout does. */
     private void abortTransaction() {
-        assertThat(session.callAnyBroker(buildInitRequest(60_000), InitProducerIdResponse.class)
-                        .error())
-                .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+        assertThat(tryAbortTransaction()).isTrue();
+    }
+
+    /** Leaves the coordinator in the same state as a transaction timeout does. */
+    private boolean tryAbortTransaction() {
+        InitProducerIdRequest.Builder request = buildInitRequest(60_000);
+        request.data.setProducerId(producer.id()).setProducerEpoch(Short.MAX_VALUE);
+        return session.callAnyBroker(request, InitProducerIdResponse.class).error() == Errors.CONCURRENT_TRANSACTIONS;
     }
 
     private Set<Errors> sendCommitMarker(LogPartition partition, int epoch) {
@@ -293,7 +330,7 @@ class TransactionSafetyTest {
         var marker = new WriteTxnMarkersRequest.TxnMarkerEntry(
                 producer.id(),
                 (short) epoch,
-                coordinatorEpoch,
+                coordinatorEpoch - markerCoordinatorAge,
                 TransactionResult.COMMIT,
                 List.of(new TopicPartition(name, partition.index())),
                 transactionVersion);

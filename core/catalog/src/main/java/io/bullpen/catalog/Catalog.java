@@ -181,6 +181,14 @@ public record Catalog(
         return findFailure(topic).map(QueryFailure::computeEarliestSharingNanos).orElse(Long.MIN_VALUE);
     }
 
+    /** Returns the time before which the definition that writes {@code topic} must not end, because a failure has left it partial. */
+    public long findEarliestEndNanos(String topic) {
+        return findFailure(topic)
+                .filter(failure -> !failure.topicDeleted())
+                .map(QueryFailure::computeEndNanos)
+                .orElse(Long.MIN_VALUE);
+    }
+
     public PlanEntry getPlan(int dataflowId) {
         return plans.getOrDefault(dataflowId, PlanEntry.createInitial(dataflowId));
     }

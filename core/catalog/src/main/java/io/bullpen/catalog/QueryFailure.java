@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param lastVersionId the newest version of the query when it failed
  * @param topicDeleted true if the results of these versions are gone, so that the next one starts a new topic
  * @param positions for each output from the error output on, the position below which it is committed
+ * @param plannedEndNanos the end that the version with the output had before it failed
  */
 @Stored("QueryFailure")
 public record QueryFailure(
@@ -24,7 +25,10 @@ public record QueryFailure(
         @Stored("startNanos") long startNanos,
         @Stored("lastVersionId") int lastVersionId,
         @Stored("topicDeleted") boolean topicDeleted,
-        @Stored("positions") List<Position> positions)
+        @Stored("positions") List<Position> positions,
+
+        @Stored(value = "plannedEndNanos", defaultJson = "" + QueryEntry.NO_END)
+        long plannedEndNanos)
         implements CatalogChange {
 
     public Position getPosition(int output) {

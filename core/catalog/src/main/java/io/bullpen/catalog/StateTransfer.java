@@ -18,8 +18,8 @@ public record StateTransfer(
 
     static final String NONE_JSON = "{\"entryNanos\":" + Long.MIN_VALUE + ",\"source\":null,\"savedAtEnd\":false}";
 
-    public static StateTransfer enterAt(long entryNanos, @Nullable SavedState source) {
-        return new StateTransfer(entryNanos, source, false);
+    public StateTransfer withEntry(long newEntryNanos, @Nullable SavedState newSource) {
+        return new StateTransfer(newEntryNanos, newSource, savedAtEnd);
     }
 
     StateTransfer withSavedAtEnd(boolean newSavedAtEnd) {

@@ -30,7 +30,9 @@ public record StreamEntry(
         @Stored("committedSideOutputs") Map<Integer, List<OffsetRange>> committedSideOutputs,
         @Stored("marks") List<ReplayMark> marks,
         @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> arrivalBounds,
-        @Stored(value = "schemaHistory", defaultJson = "{}") SchemaHistory schemaHistory)
+
+        @Stored(value = "schemaHistory", defaultJson = SchemaHistory.LEGACY_JSON)
+        SchemaHistory schemaHistory)
         implements CatalogChange {
 
     /** Creates an entry with the default timing and without marks. */

@@ -8,8 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryFailureCoverageTest {
-    private final QueryFailure failure =
-            new QueryFailure("topic", "reason", 10, 7, false, List.of(Position.BEGINNING, Position.atTime(20)));
+    private final QueryFailure failure = new QueryFailure(
+            "topic", "reason", 10, 7, false, List.of(Position.BEGINNING, Position.atTime(20)), QueryEntry.NO_END);
 
     @ParameterizedTest
     @CsvSource({"7, 10, true", "8, 10, false", "8, 11, true", "8, 20, true", "8, 21, false"})

@@ -74,7 +74,7 @@ final class WriteCommands {
     }
 
     Result dropQuery(Statement.Drop statement) throws InterruptedException {
-        awaitChange(notices -> editor.dropQuery(statement, user, notices));
+        retryWhileInUse(notices -> editor.dropQuery(statement, user, notices));
         purgeIfRequested(statement);
         return new Result.Completion("DROP QUERY");
     }

@@ -93,7 +93,8 @@ class ReportTest {
                 0,
                 List.of(),
                 List.of());
-        var verification = new VerificationReport(new TreeMap<>(Map.of("rare", 1L)), 1, 0, 0, 0, null, differences);
+        var verification =
+                new VerificationReport(new TreeMap<>(Map.of("rare", 1L)), 1, 0, 0, 0, null, differences, List.of());
         return Benchmark.buildReport(Map.of("workers", 2), verification, measurements);
     }
 

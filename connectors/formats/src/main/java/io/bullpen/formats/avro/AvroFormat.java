@@ -54,7 +54,7 @@ public final class AvroFormat implements RecordFormat {
 
     @Override
     public RecordParser createResultParser(List<FieldReader> readers) {
-        return createPositionalParser(readers, type -> EpochUnit.ofDeclared(type, AvroSchemas.getUnitNanos(type)));
+        return createPositionalParser(readers, AvroFormat::createImpliedUnit);
     }
 
     @Override
@@ -86,10 +86,14 @@ public final class AvroFormat implements RecordFormat {
         List<List<AvroStep>> fields = new ArrayList<>();
         for (FieldReader reader : readers) {
             SqlType type = reader.getColumn().type();
-            List<AvroStep> value =
-                    List.of(new ScalarStep(AvroSchemas.createSchema(type, null), reader, units.apply(type)));
+            EpochUnit unit = reader.isLegacy() ? createImpliedUnit(type) : units.apply(type);
+            List<AvroStep> value = List.of(new ScalarStep(AvroSchemas.createSchema(type, null), reader, unit));
             fields.add(reader.getColumn().nullable() ? PresenceStep.guardSteps(1, List.of(reader), value) : value);
         }
         return new StepSequence(StepSequence.joinFields(fields));
+    }
+
+    private static EpochUnit createImpliedUnit(SqlType type) {
+        return EpochUnit.ofDeclared(type, AvroSchemas.getUnitNanos(type));
     }
 }

@@ -28,6 +28,7 @@ final class JsonMember {
     private final @Nullable FieldReader scalarReader;
 
     private final boolean takesNumbers;
+    private final boolean ignoresCase;
     private byte match;
     private long matchedNameHash;
     private @Nullable InvalidRecordException problem;
@@ -40,6 +41,7 @@ final class JsonMember {
         TypeKind kind = firstReader.getColumn().type().kind();
         scalarReader = member.selection() instanceof Selection.Value && kind != TypeKind.BOOLEAN ? firstReader : null;
         takesNumbers = kind != TypeKind.VARCHAR;
+        ignoresCase = firstReader.isLegacy();
         byte[] name = member.step().name().getBytes(StandardCharsets.UTF_8);
         exactNameHash = Hashing.hashBytes(name, 0, name.length);
     }
@@ -50,7 +52,7 @@ final class JsonMember {
 
     /** Reads the next value, whose name equals this member's apart from case, unless the name does not qualify. */
     void offerValue(long nameHash, int row) throws InvalidRecordException {
-        if (nameHash == exactNameHash) {
+        if (nameHash == exactNameHash || ignoresCase) {
             match = EXACT;
         } else if (member.step().exact() || match >= AMBIGUOUS) {
             return;

@@ -34,6 +34,10 @@ public record RetryPolicy(Duration timeout, Duration propagationTimeout, long mi
                 configuration.getLong(AdminClientConfig.RETRY_BACKOFF_MAX_MS_CONFIG));
     }
 
+    public RetryPolicy withPropagationTimeout(Duration newPropagationTimeout) {
+        return new RetryPolicy(timeout, newPropagationTimeout, minBackoffMillis, maxBackoffMillis);
+    }
+
     /**
      * Repeats {@code attempt} while it throws {@link RetriableException}, and rethrows the last one at the timeout. The
      * timeout restarts after a slow response, of which a client reports only a few per operation, and it excludes the

@@ -79,6 +79,16 @@ public final class TransactionCoordinatorClient {
                 .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS));
     }
 
+    /**
+     * Returns a request that aborts an open transaction and fences its writer, and otherwise has no effect. A coordinator compares
+     * the epoch only if no transaction is open, and no writer has this one. So it cannot erase the record of an abort by timeout.
+     */
+    static InitProducerIdRequest.Builder buildAbortRequest(TransactionStatus status) {
+        InitProducerIdRequest.Builder request = buildInitRequest(status.transactionalId());
+        request.data.setProducerId(status.producerId()).setProducerEpoch(Short.MAX_VALUE);
+        return request;
+    }
+
     static Map<String, Node> findCoordinators(BrokerSession session, List<String> transactionalIds) {
         var request = new FindCoordinatorRequestData()
                 .setKeyType(CoordinatorType.TRANSACTION.id())

@@ -8,9 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
@@ -60,14 +60,13 @@ public final class WriterFencer {
         List<TransactionStatus> open =
                 statuses.stream().filter(TransactionStatus::isOpen).toList();
         repairer.prepareAborts(open);
-        // Those that are committing get a new epoch too, so that their writers cannot begin another transaction.
-        coordinators
-                .keySet()
-                .retainAll(statuses.stream()
+        session.getClient()
+                .executeCalls(statuses.stream()
                         .filter(status -> status.isOpen() || status.isCommitting())
-                        .map(TransactionStatus::transactionalId)
-                        .collect(Collectors.toSet()));
-        incrementEpochs(coordinators, _ -> {});
+                        .map(status -> new BrokerCall(
+                                Objects.requireNonNull(coordinators.get(status.transactionalId())),
+                                TransactionCoordinatorClient.buildAbortRequest(status)))
+                        .toList());
         // Unlike a busy transaction, this failure makes the next lookup ask another broker.
         throw Errors.NOT_COORDINATOR.exception("the transactions of " + pendingIds + " have not all ended");
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored input that decides, with the table's definition, how a record is decoded. It only grows, in ways that
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
  *
  * @param schemas the writer schemas by their registry ID; that of a descriptor file has {@link #FILE_SCHEMA_ID}
  * @param additions in the order of their statements
+ * @param legacyEndOffsets by partition, the end of the records that release 0.1.0 may have read, and which therefore keep its
+ *     rules. It is null, and all records keep them, from the upgrade until the coordinator has recorded it.
  */
 public record SchemaHistory(
         @Stored(value = "schemas", defaultJson = "{}") SortedMap<Integer, WriterSchema> schemas,
@@ -21,8 +24,15 @@ public record SchemaHistory(
         @Stored(value = "missingSchemas", defaultJson = "[]")
         List<MissingSchema> missingSchemas,
 
-        @Stored(value = "additions", defaultJson = "[]") List<ColumnAddition> additions) {
-    public static final SchemaHistory EMPTY = new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of());
+        @Stored(value = "additions", defaultJson = "[]") List<ColumnAddition> additions,
+
+        @Stored(value = "legacyEndOffsets", defaultJson = "[]") @Nullable
+        List<Long> legacyEndOffsets) {
+    /** The history of a stream that release 0.1.0 stored. */
+    public static final String LEGACY_JSON = "{\"legacyEndOffsets\":null}";
+
+    public static final SchemaHistory EMPTY =
+            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of());
     public static final int FILE_SCHEMA_ID = 0;
 
     /**
@@ -50,15 +60,29 @@ public record SchemaHistory(
     }
 
     public static SchemaHistory ofSchema(int id, WriterSchema schema) {
-        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of());
+        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofMissingSchema(MissingSchema missing) {
-        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of());
     }
 
     public static SchemaHistory ofAddition(ColumnAddition addition) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition));
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of());
+    }
+
+    public static SchemaHistory ofLegacyEnd(List<Long> endOffsets) {
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(), endOffsets);
+    }
+
+    public boolean isLegacyRecord(int partition, long offset) {
+        return legacyEndOffsets == null
+                || (partition < legacyEndOffsets.size() && offset < legacyEndOffsets.get(partition));
+    }
+
+    /** Returns true if the table has had the column at {@code index} since its creation. */
+    public boolean isOriginalColumn(int index) {
+        return additions.isEmpty() || index < additions.getFirst().firstIndex();
     }
 
     /** Returns true if the record at {@code offset} is rejected for its schema {@code id}, even if that exists now. */
@@ -87,12 +111,13 @@ public record SchemaHistory(
                                                 missing.id(), missing.partition(), missing.endOffset() - 1)),
                                 later.missingSchemas.stream())
                         .toList(),
-                Stream.concat(additions.stream(), later.additions.stream()).toList());
+                Stream.concat(additions.stream(), later.additions.stream()).toList(),
+                List.of().equals(later.legacyEndOffsets) ? legacyEndOffsets : later.legacyEndOffsets);
     }
 
     /** Returns the part that holds for any topic. */
     public SchemaHistory withoutOffsets() {
-        return new SchemaHistory(schemas, List.of(), List.of());
+        return new SchemaHistory(schemas, List.of(), List.of(), List.of());
     }
 
     /** Omits the missing schemas of the records below {@code startOffsets}, which nobody can read again. */
@@ -102,6 +127,7 @@ public record SchemaHistory(
                 missingSchemas.stream()
                         .filter(missing -> missing.endOffset() > startOffsets.get(missing.partition()))
                         .toList(),
-                additions);
+                additions,
+                legacyEndOffsets);
     }
 }

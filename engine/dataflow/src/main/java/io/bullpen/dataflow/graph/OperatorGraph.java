@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -88,6 +89,14 @@ public final class OperatorGraph implements TaskGraph {
         for (StatefulNode node : listStatefulNodes(queryId)) {
             node.restoreState(states.next(), parts.taskIndex(), parts.taskCount());
         }
+    }
+
+    @Override
+    public Optional<String> findNewNode(int queryId) {
+        return listStatefulNodes(queryId).stream()
+                .filter(StatefulNode::isNew)
+                .map(StatefulNode::getId)
+                .findFirst();
     }
 
     @Override

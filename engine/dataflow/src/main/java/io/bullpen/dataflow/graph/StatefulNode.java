@@ -45,6 +45,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** Selects the keys whose state passes between tasks in every step, and which are therefore never evicted. */
     private StatefulOperator.@Nullable KeyFilter slicedKeys;
 
+    private boolean isNew;
     private boolean running;
     private boolean computingSlices;
 
@@ -71,6 +72,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
         this.links = links;
         this.memory = memory;
         this.predecessor = predecessor;
+        isNew = predecessor == null || predecessor.isNew;
         plan = keyed;
         keyColumns = new BoundColumns(plan.keys(), links);
         coldKeys = new ColdKeys(memory.getPages());
@@ -85,6 +87,11 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     String getId() {
         return node.id();
+    }
+
+    /** Returns true until this node or a predecessor has restored state or begun a step. */
+    boolean isNew() {
+        return isNew;
     }
 
     SnapshotSchedule getSchedule() {
@@ -114,6 +121,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     @Override
     public void beginStep(Step step) {
         super.beginStep(step);
+        isNew = false;
         computingSlices = slicedKeys != null;
         stepEndNanos = step.end().timeNanos();
     }
@@ -234,6 +242,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     void restoreState(StateFileReader.NodeState state, int taskIndex, int taskCount) {
         StatefulOperator.KeyFilter ownKeys =
                 Router.createKeyFilter(plan.placement(), plan.keys(), taskIndex, taskCount);
+        isNew = false;
         memory.makeRoomFor(RESTORE_EXPANSION * state.getLargestPartBytes());
         restoreChain(state.listChain(), ownKeys);
         state.drainPages((page, removedHashes) -> restorePage(page, ColdPage.excludeHashes(ownKeys, removedHashes)));

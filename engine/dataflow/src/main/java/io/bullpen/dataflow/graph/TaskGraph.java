@@ -9,6 +9,7 @@ import io.bullpen.runtime.Step;
 import io.bullpen.runtime.stateless.DroppedRows;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The operators of one task under one physical plan. It runs on the task's thread.
@@ -42,6 +43,9 @@ public interface TaskGraph {
 
     /** Adds this task's keys from what {@link #writeQueryState} returned in one task, for a query that had all this state. */
     void restoreQueryState(int queryId, StoredState stored);
+
+    /** Returns the ID of a stateful node of a query that has neither restored its state nor taken it from an earlier graph. */
+    Optional<String> findNewNode(int queryId);
 
     /** Moves the state to a graph for another plan or other reference rows, after all stages have finished a cut. */
     TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);

@@ -81,7 +81,8 @@ public final class RecordClassifier {
 
     /** Applies to the records that are decoded from now on. */
     public void setHistory(SchemaHistory newHistory) {
-        if (!newHistory.schemas().keySet().equals(history.schemas().keySet())) {
+        if (!newHistory.schemas().keySet().equals(history.schemas().keySet())
+                || !Objects.equals(newHistory.legacyEndOffsets(), history.legacyEndOffsets())) {
             decoder = new RecordDecoder(table, newHistory);
         }
         history = newHistory;

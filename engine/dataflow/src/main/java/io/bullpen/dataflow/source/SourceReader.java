@@ -274,7 +274,7 @@ final class SourceReader {
             context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
         }
         consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : consumed;
-        boolean newEpoch = truncationGuard.admitFetch(start, consumed);
+        boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());
         partition.finishFetch(start, maxFetchedTimeNanos, consumed);
         sink.setReadPosition(input.toPartitionId(partition.getIndex()), partition.getReadPosition());
         if (newEpoch) {

@@ -8,6 +8,7 @@ import io.bullpen.dataflow.protocol.MissingData;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.plan.table.SchemaHistory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -41,13 +42,16 @@ final class TruncationGuard {
      * Checks a fetch from {@code start}. Returns true if it has a new leader epoch, which the caller must store and then
      * pass to {@link #onEpochStored}.
      */
-    boolean admitFetch(SourcePoint start, FetchedRecords fetched) {
+    boolean admitFetch(SourcePoint start, FetchedRecords fetched, SchemaHistory history) {
         int partition = start.partition();
         int lastEpoch = lastEpochsByPartition.getOrDefault(partition, ReadPosition.UNKNOWN_EPOCH);
         if (fetched.nextOffset() <= start.offset() || fetched.lastLeaderEpoch() <= lastEpoch) {
             return false;
         }
-        if (lastEpoch != ReadPosition.UNKNOWN_EPOCH && committed.isAbove(Position.atTime(start.watermarkNanos()))) {
+        // Release 0.1.0 used the records of an epoch before it had stored that epoch.
+        if (lastEpoch != ReadPosition.UNKNOWN_EPOCH
+                && !history.isLegacyRecord(partition, start.offset())
+                && committed.isAbove(Position.atTime(start.watermarkNanos()))) {
             throw MissingData.createFailure(
                     "source records",
                     "%s was truncated at offset %d, and committed results depend on the removed records"

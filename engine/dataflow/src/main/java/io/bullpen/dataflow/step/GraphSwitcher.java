@@ -6,6 +6,8 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.StoredState;
@@ -125,6 +127,7 @@ final class GraphSwitcher {
                 replaceGraph(catalog, entries.stream().map(QueryEntry::query).toList(), timeNanos);
         pendingRestores.forEach(restore -> restore.accept(complete));
         pendingRestores.clear();
+        entries.forEach(entry -> checkState(complete, entry.query(), start));
         List<Integer> suspendedIds = entries.stream()
                 .filter(entry -> entry.isSavedAt(timeNanos))
                 .map(entry -> entry.query().id())
@@ -132,6 +135,18 @@ final class GraphSwitcher {
         if (!suspendedIds.isEmpty()) {
             suspendedIds.forEach(id -> store.addQueryState(id, complete.writeQueryState(id), replayPoints));
             replaceGraph(catalog, catalog.listRunningQueries(context.id().dataflowId(), timeNanos), timeNanos);
+        }
+    }
+
+    /** A query that started before {@code start} would give wrong results if one of its nodes began empty there. */
+    private static void checkState(TaskGraph next, StandingQuery query, Position start) {
+        if (start.isAbove(Position.atTime(query.startNanos()))) {
+            next.findNewNode(query.id()).ifPresent(nodeId -> {
+                throw new QueryException(
+                        SqlState.DATA_CORRUPTED,
+                        "the checkpoint or previous plan has no state for node %s of query \"%s\"; run the release that wrote it"
+                                .formatted(nodeId, query.name()));
+            });
         }
     }
 

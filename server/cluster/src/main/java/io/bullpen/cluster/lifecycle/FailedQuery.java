@@ -82,7 +82,8 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
                 .toList();
         int lastVersionId =
                 QueryLineage.of(catalog, first).versions().getLast().query().id();
-        return new QueryFailure(topic, reason, findCutNanos(catalog, first), lastVersionId, topicDeleted, positions);
+        return new QueryFailure(
+                topic, reason, findCutNanos(catalog, first), lastVersionId, topicDeleted, positions, first.endNanos());
     }
 
     /** A writer's position is that of its task, and so can lie outside the interval in which a version has the output. */

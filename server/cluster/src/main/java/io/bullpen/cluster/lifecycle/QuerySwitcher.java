@@ -73,7 +73,9 @@ public final class QuerySwitcher {
 
     private static long findSwitchNanos(Catalog catalog, QueryEntry rebuilt, long cutNanos) {
         return CutTimes.findSwitchNanos(
-                getWriter(catalog, rebuilt), rebuilt.query().plan(), cutNanos);
+                getWriter(catalog, rebuilt),
+                rebuilt.query().plan(),
+                Math.max(cutNanos, catalog.findEarliestEndNanos(rebuilt.topic())));
     }
 
     private static boolean isAbandoned(QueryEntry entry) {

@@ -8,11 +8,18 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Records partitions that are added to a source topic. Readers themselves notice a topic that is deleted. */
+/**
+ * Records partitions that are added to a source topic, and its end offsets after an upgrade from release 0.1.0. Readers
+ * themselves notice a topic that is deleted.
+ */
 public final class TopicMonitor {
     private static final int POLL_MILLIS = 2000;
 
@@ -36,13 +43,34 @@ public final class TopicMonitor {
 
     private CompletableFuture<Catalog> checkStream(StreamEntry stream) {
         String table = stream.table().name();
-        return log.describeTopic(stream.table().topic())
-                .thenCompose(description -> description
-                        .filter(topic -> hasGrown(stream, topic))
-                        .map(topic -> control.recordAtCut(
-                                dataflow -> dataflow.readsStream(table),
-                                (catalog, cutNanos) -> addPartitions(catalog, table, topic, cutNanos)))
-                        .orElseGet(() -> CompletableFuture.completedFuture(control.getCatalog())));
+        return log.describeTopic(stream.table().topic()).thenCompose(description -> {
+            TopicDescription topic = description.orElse(null);
+            if (topic != null && hasGrown(stream, topic)) {
+                return control.recordAtCut(
+                        dataflow -> dataflow.readsStream(table),
+                        (catalog, cutNanos) -> addPartitions(catalog, table, topic, cutNanos));
+            }
+            return topic != null && lacksLegacyEnd(stream)
+                    ? recordLegacyEnd(stream.table())
+                    : CompletableFuture.completedFuture(control.getCatalog());
+        });
+    }
+
+    /** The offsets are listed while the readers are held, so every record that they have classified lies below them. */
+    private CompletableFuture<Catalog> recordLegacyEnd(StreamTable table) {
+        return control.updateCatalog(
+                new ClusterControl.Hold.Readers(table.name()),
+                (catalog, _) -> log.listOffsets(table.topic()).thenApply(offsets -> {
+                    SchemaHistory end = SchemaHistory.ofLegacyEnd(
+                            offsets.stream().map(OffsetRange::end).toList());
+                    return lacksLegacyEnd(catalog.streams().get(table.name()))
+                            ? List.of(new CatalogChange.AddSchemaHistory(table.name(), end))
+                            : List.of();
+                }));
+    }
+
+    private static boolean lacksLegacyEnd(@Nullable StreamEntry stream) {
+        return stream != null && stream.schemaHistory().legacyEndOffsets() == null;
     }
 
     private static boolean hasGrown(StreamEntry stream, TopicDescription topic) {

@@ -27,7 +27,15 @@ final class QueryRemoval {
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
         if (statement.purge()) {
             ChosenTopics.refusePurge(dropped);
+            return endQuery(context, statement, dropped);
         }
+        return new FailedOutput(context, dropped)
+                .completeBefore(FailedOutput.Successor.GAP, () -> endQuery(context, statement, dropped));
+    }
+
+    private static CompletableFuture<Catalog> endQuery(
+            ChangeContext context, Statement.Drop statement, QueryEntry dropped) {
+        Catalog catalog = context.catalog();
         DataflowEntry dataflow = CatalogLookup.getDataflow(
                 catalog, QueryLineage.of(catalog, dropped).getLastWriter());
         // A failed dataflow reaches no cut, and purged results need none.
@@ -42,8 +50,11 @@ final class QueryRemoval {
                 return latest;
             });
         }
+        long earliestNanos = statement.purge() ? Long.MIN_VALUE : catalog.findEarliestEndNanos(dropped.topic());
         return context.recordAtCut(
-                        dataflow.id(), (latest, cutNanos) -> endVersions(latest, dropped, dataflow.id(), cutNanos))
+                        dataflow.id(),
+                        (latest, cutNanos) ->
+                                endVersions(latest, dropped, dataflow.id(), Math.max(cutNanos, earliestNanos)))
                 .thenCompose(latest -> Dataflows.removeDataflows(
                         context, listUnused(latest, dataflow.listTables(), entry -> isNeeded(latest, entry))));
     }

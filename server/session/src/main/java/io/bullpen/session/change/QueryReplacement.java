@@ -32,7 +32,15 @@ final class QueryReplacement {
         }
         QuerySuccession succession = new QuerySuccession(
                 context, old, draft, "to start the new definition with empty state, add WITH ('state' = 'empty')");
-        return (discardsState ? succession.continueWithoutState(tails) : succession.continueWithState())
+        FailedOutput output = new FailedOutput(context, old);
+        return (discardsState
+                        ? output.completeBefore(
+                                FailedOutput.Successor.GAP, () -> succession.continueWithoutState(tails))
+                        : output.completeBefore(
+                                old.query().plan().equals(draft.plan())
+                                        ? FailedOutput.Successor.SAME_DEFINITION
+                                        : FailedOutput.Successor.OTHER_DEFINITION,
+                                succession::continueWithState))
                 .thenApply(catalog -> {
                     context.notices()
                             .accept("the new definition of \"%s\" applies %s"

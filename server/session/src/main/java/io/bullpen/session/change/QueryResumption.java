@@ -28,11 +28,14 @@ final class QueryResumption {
                 draft,
                 "to continue after a gap, run ALTER QUERY \"%s\" RESUME WITH ('start' = 'latest')"
                         .formatted(query.name()));
+        FailedOutput output = new FailedOutput(context, old);
         return OutputTopics.restoreResultTopic(context, old)
                 .thenComposeAsync(
                         _ -> statement.options().written().containsKey("start")
-                                ? succession.continueWithoutState(tails)
-                                : succession.continueWithState(),
+                                ? output.completeBefore(
+                                        FailedOutput.Successor.GAP, () -> succession.continueWithoutState(tails))
+                                : output.completeBefore(
+                                        FailedOutput.Successor.SAME_DEFINITION, succession::continueWithState),
                         context.executor());
     }
 

@@ -8,7 +8,6 @@ import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SavedState;
-import io.bullpen.catalog.StateTransfer;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
@@ -23,7 +22,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -45,9 +46,21 @@ final class QuerySuccession {
     private final QueryEntry writer;
     private final DataflowEntry dataflow;
     private final RetainedHistory history;
+    private final UnaryOperator<QueryEntry> ending;
 
     /** {@code remedy} tells the user how to continue if retention has removed records that the state needs. */
     QuerySuccession(ChangeContext context, QueryEntry current, QueryDraft draft, String remedy) {
+        this(context, current, draft, remedy, UnaryOperator.identity());
+    }
+
+    /** {@code ending} gives the new version its end. */
+    QuerySuccession(
+            ChangeContext context,
+            QueryEntry current,
+            QueryDraft draft,
+            String remedy,
+            UnaryOperator<QueryEntry> ending) {
+        this.ending = ending;
         this.context = context;
         this.current = current;
         this.draft = draft;
@@ -87,8 +100,15 @@ final class QuerySuccession {
         return placeVersion(findResumptionNanos()).startAtLatest(tails, CompletableFuture.allOf());
     }
 
+    /** A writer that has just resumed keeps the output until it has completed what its failure left. */
+    private CompletableFuture<Catalog> recordAtCut(LongFunction<List<CatalogChange>> update) {
+        long earliestNanos =
+                writer.hasRecordedEnd() ? Long.MIN_VALUE : context.catalog().findEarliestEndNanos(writer.topic());
+        return context.recordAtCut(dataflow.id(), (_, cutNanos) -> update.apply(Math.max(cutNanos, earliestNanos)));
+    }
+
     private CompletableFuture<Catalog> switchAtBoundary() {
-        return context.recordAtCut(dataflow.id(), (_, cutNanos) -> {
+        return recordAtCut(cutNanos -> {
             CutTimes.Replacement times = CutTimes.planReplacement(writer, draft.plan(), cutNanos);
             QueryVersion version = createVersion(
                     draft, times.switchNanos(), List.of(CutTimes.endForSwitch(writer, times.switchNanos(), cutNanos)));
@@ -102,9 +122,7 @@ final class QuerySuccession {
         if (context.control().getStatus().findCommittedNanos(dataflow) > latestNanos || !canEnterAt(latestNanos)) {
             return alternative.get();
         }
-        return context.recordAtCut(
-                        dataflow.id(),
-                        (_, cutNanos) -> cutNanos > latestNanos ? List.of() : listTakeOver(successor, cutNanos))
+        return recordAtCut(cutNanos -> cutNanos > latestNanos ? List.of() : listTakeOver(successor, cutNanos))
                 .thenCompose(
                         latest -> latest.queries().containsKey(context.catalog().nextId())
                                 ? CompletableFuture.completedFuture(latest)
@@ -116,15 +134,16 @@ final class QuerySuccession {
         long switchNanos = writer.hasRecordedEnd()
                 ? findResumptionNanos()
                 : CutTimes.findSwitchNanos(writer, successor.plan(), entryNanos);
-        CatalogChange ending = CutTimes.endForSwitch(writer, switchNanos, cutNanos);
+        CatalogChange writerChange = CutTimes.endForSwitch(writer, switchNanos, cutNanos);
         // A writer that still enters the plan loads its source into the shared operators itself.
-        SavedState source =
-                ending instanceof CatalogChange.RemoveQuery ? writer.transfer().source() : null;
-        QueryVersion version = createVersion(successor, switchNanos, List.of(ending));
+        SavedState source = writerChange instanceof CatalogChange.RemoveQuery
+                ? writer.transfer().source()
+                : null;
+        QueryVersion version = createVersion(successor, switchNanos, List.of(writerChange));
         QueryEntry entry = createEntry(version, dataflow);
         List<CatalogChange> changes = new ArrayList<>(version.predecessorChanges());
         changes.add(entry.withState(
-                entry.query().withOperatorsOf(writer.query()), StateTransfer.enterAt(entryNanos, source)));
+                entry.query().withOperatorsOf(writer.query()), entry.transfer().withEntry(entryNanos, source)));
         return changes;
     }
 
@@ -151,7 +170,8 @@ final class QuerySuccession {
         List<CatalogChange> changes = new ArrayList<>(version.predecessorChanges());
         changes.add(catchUp);
         changes.add(entry.withState(
-                entry.query().withColumnNamesOf(writer.query()), StateTransfer.enterAt(writer.endNanos(), saved)));
+                entry.query().withColumnNamesOf(writer.query()),
+                entry.transfer().withEntry(writer.endNanos(), saved)));
         return changes;
     }
 
@@ -186,11 +206,12 @@ final class QuerySuccession {
     private QueryVersion createVersion(
             QueryDraft definition, long outputStartNanos, List<CatalogChange> writerChanges) {
         return QueryVersion.createSuccessor(
-                current,
-                definition,
-                outputStartNanos,
-                Stream.concat(Stream.of(current.retire()), writerChanges.stream())
-                        .toList());
+                        current,
+                        definition,
+                        outputStartNanos,
+                        Stream.concat(Stream.of(current.retire()), writerChanges.stream())
+                                .toList())
+                .withEnding(ending);
     }
 
     /** Returns an entry that has seen the same rows as the writer. */

@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * A {@link QueryEntry} before it has a dataflow and a start time.
  *
  * @param predecessorEndNanos the event time below which earlier versions write {@code topic}
  * @param predecessorChanges the changes that end the previous version
+ * @param ending gives the entry its end, if that is known in advance
  */
 record QueryVersion(
         QueryDraft draft,
@@ -29,12 +31,21 @@ record QueryVersion(
         SortedMap<String, String> options,
         QueryLimits limits,
         long predecessorEndNanos,
-        List<CatalogChange> predecessorChanges) {
+        List<CatalogChange> predecessorChanges,
+        UnaryOperator<QueryEntry> ending) {
 
     static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
         SortedMap<String, String> options = new TreeMap<>(draft.options().written());
         options.remove("state");
-        return new QueryVersion(draft, topic, owner, options, draft.options().limits(), Long.MIN_VALUE, List.of());
+        return new QueryVersion(
+                draft,
+                topic,
+                owner,
+                options,
+                draft.options().limits(),
+                Long.MIN_VALUE,
+                List.of(),
+                UnaryOperator.identity());
     }
 
     /** Succeeds {@code old}, with the output from {@code endNanos}. Options that {@code draft} omits are inherited. */
@@ -51,7 +62,13 @@ record QueryVersion(
                 options,
                 old.limits().withOverrides(draft.options().limits()),
                 endNanos,
-                endings);
+                endings,
+                UnaryOperator.identity());
+    }
+
+    QueryVersion withEnding(UnaryOperator<QueryEntry> newEnding) {
+        return new QueryVersion(
+                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, newEnding);
     }
 
     /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
@@ -79,7 +96,7 @@ record QueryVersion(
     }
 
     QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
-        return new QueryEntry(
+        return ending.apply(new QueryEntry(
                 draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()),
                 dataflow.id(),
                 QueryEntry.NO_END,
@@ -91,7 +108,7 @@ record QueryVersion(
                 Math.max(startNanos, predecessorEndNanos),
                 startPoints,
                 null,
-                StateTransfer.NONE);
+                StateTransfer.NONE));
     }
 
     private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {

@@ -1,6 +1,8 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -14,9 +16,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFailureTest extends ClusterFixture {
     private static final String TOPIC = "bullpen.results.sums";
+    private static final int MARKER_COUNT = 20;
 
     /** A step of this heap has at most 4,096 rows per reader. */
     QueryFailureTest() {
@@ -47,6 +52,62 @@ class QueryFailureTest extends ClusterFixture {
         assertOutputIsCurrent("sums");
         assertOutputEqualsReference();
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
+    void verifiesAFailedQueryUpToTheEndOfEachPartition() {
+        failWithPartialOutput();
+
+        assertThat(verifyOutput().differences()).isEmpty();
+        assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
+    }
+
+    @Test
+    void completesEveryPartitionOfAFailedQueryThatIsDropped() {
+        failWithPartialOutput();
+        log.setWritable(TOPIC, true);
+
+        execute("DROP QUERY sums");
+        runFeed(8000);
+
+        assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
+        assertThat(getCatalog().queries()).hasSize(1);
+        assertThat(getCatalog().dataflows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE QUERY sums AS SELECT 'new' AS label FROM events",
+                "CREATE OR REPLACE QUERY sums AS SELECT 1 + SUM(CHAR_LENGTH(name)) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events",
+                "CREATE OR REPLACE QUERY sums WITH ('state' = 'empty') AS " + TOTALS,
+                "ALTER QUERY sums RESUME WITH ('start' = 'latest')"
+            })
+    void completesEveryPartitionOfAFailedQueryBeforeItsSuccessor(String statement) {
+        failWithPartialOutput();
+        log.setWritable(TOPIC, true);
+
+        executeAfterCompletion(statement);
+        runFeed(10_000);
+
+        assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
+        assertOutputIsCurrent("sums");
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().omissions()).isEmpty();
+    }
+
+    @Test
+    void continuesOnlyAfterAGapIfTheOutputCannotBeCompleted() {
+        failWithPartialOutput();
+
+        assertThatThrownBy(() -> executeAfterCompletion("CREATE OR REPLACE QUERY sums AS " + TOTALS))
+                .hasStackTraceContaining("cannot write its last results");
+        log.setWritable(TOPIC, true);
+        execute("CREATE OR REPLACE QUERY sums WITH ('state' = 'empty') AS " + TOTALS);
+        runFeed(5000);
+
+        assertOutputIsCurrent("sums");
+        assertThat(verifyOutput().formatText()).contains("Query \"sums\" was not compared", "denies writes");
     }
 
     @Test
@@ -101,9 +162,7 @@ class QueryFailureTest extends ClusterFixture {
         runFeed(10_000);
         assertOutputIsCurrent("sums");
         assertOutputEqualsReference();
-        VerificationReport report = OutputVerifier.verifyRecords(
-                new SimulatedStore(log), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
-        assertThat(report.rowCounts().get("sums")).isGreaterThan(250);
+        assertThat(verifyOutput().rowCounts().get("sums")).isGreaterThan(250);
     }
 
     @Test
@@ -154,6 +213,63 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(getCatalog().failures()).isEmpty();
         assertOutputIsCurrent("sums");
         assertOutputEqualsReference();
+    }
+
+    /** The cohort is a part of each node's ID, so the checkpoint lacks the nodes of the changed query. */
+    @Test
+    void stopsInsteadOfStartingANodeWithoutItsState() {
+        cluster.getProcess("worker").kill();
+        runFeed(5000);
+        int rowCount = countRecords(TOPIC);
+        QueryEntry entry = getProgress("sums").entry();
+        StandingQuery changed = entry.query().withCohort(99);
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> List.of(entry.withState(changed, entry.transfer()))));
+
+        cluster.startWorker("worker", 2);
+        runFeed(8000);
+
+        assertThat(getProgress("sums").explainState()).contains("has no state for node", "of query \"sums\"");
+        assertThat(countRecords(TOPIC)).isEqualTo(rowCount);
+    }
+
+    /** Revokes the permission when one writer has committed its marker rows, and the other has not sent its own. */
+    private void failWithPartialOutput() {
+        String slowWriter =
+                Namespace.DEFAULT.getOutputWriterId(getProgress("sums").entry().dataflowId(), 1, 1);
+        cluster.getProcess("worker").delayCommits(slowWriter, 3000);
+        runFeed(1000);
+        IntStream.range(0, MARKER_COUNT).forEach(index -> appendEvent(0, "marker" + index, 0));
+        while (countMarkerRows() == 0) {
+            runFeed(100);
+        }
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertFailsAlone("sums", "denies writes");
+        assertThat(countMarkerRows()).isLessThan(MARKER_COUNT);
+    }
+
+    private long countMarkerRows() {
+        return readResults("sums").stream()
+                .filter(row -> row.contains("marker"))
+                .count();
+    }
+
+    /** Repeats {@code statement}, as a session does while the query is in use. */
+    private void executeAfterCompletion(String statement) {
+        Throwable failure = catchThrowable(() -> execute(statement));
+        if (failure != null) {
+            assertThat(failure).hasStackTraceContaining("is still storing its results");
+            runFeed(6000);
+            execute(statement);
+        }
+    }
+
+    private VerificationReport verifyOutput() {
+        simulator.runFor(3000);
+        return OutputVerifier.verifyRecords(
+                new SimulatedStore(log), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
     }
 
     private void createSums(String name) {

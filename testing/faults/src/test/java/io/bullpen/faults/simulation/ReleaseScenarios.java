@@ -22,12 +22,20 @@ final class ReleaseScenarios {
     public static void main(String[] arguments) throws IOException {
         Path outputDirectory = Files.createDirectories(Path.of(arguments[0]));
         Map<String, Supplier<ReleaseFixture>> scenarios = new TreeMap<>(Map.of(
-                "aggregates", ReleaseScenarios::recordAggregates,
-                "sharing", ReleaseScenarios::recordSharing,
-                "partitioned", ReleaseScenarios::recordPartitionedSources,
-                "plan-changes", ReleaseScenarios::recordPlanChanges,
-                "complete-merge", () -> recordLifecycle(/* mergePending= */ false),
-                "pending-merge", () -> recordLifecycle(/* mergePending= */ true)));
+                "aggregates",
+                ReleaseScenarios::recordAggregates,
+                "sharing",
+                ReleaseScenarios::recordSharing,
+                "input-rules",
+                ReleaseScenarios::recordInputRules,
+                "partitioned",
+                ReleaseScenarios::recordPartitionedSources,
+                "plan-changes",
+                ReleaseScenarios::recordPlanChanges,
+                "complete-merge",
+                () -> recordLifecycle(/* mergePending= */ false),
+                "pending-merge",
+                () -> recordLifecycle(/* mergePending= */ true)));
         for (var scenario : scenarios.entrySet()) {
             Path file = outputDirectory.resolve(scenario.getKey() + ".json.gz");
             if (!Files.exists(file)) {
@@ -66,6 +74,29 @@ final class ReleaseScenarios {
         changeNames(recorder);
         recorder.runFeed(2500);
         return recorder.recordFixture(4000);
+    }
+
+    /** Stops after committing results of records that later releases read differently, and before a checkpoint has them. */
+    private static ReleaseFixture recordInputRules() {
+        ReleaseRecorder recorder = new ReleaseRecorder(2, 20);
+        recorder.createStream("events", ", 'checkpoint-interval' = '1 h'");
+        recorder.execute("""
+        CREATE QUERY totals AS SELECT COUNT(*) OVER w AS n, SUM(small) OVER w AS total, MAX(seen) OVER w AS latest
+        FROM events WINDOW w AS (PARTITION BY name ORDER BY ts ROWS UNBOUNDED PRECEDING)""");
+        recorder.runFeed(4000);
+        for (String fields : List.of(
+                "'seen':'2026-02-19T21:20:00+0000'",
+                "'seen':'2026-02-19 21:20:00 UTC'",
+                "'seen':1780000000.25",
+                "'small':1,'SMALL':1000",
+                "'Small':2,'SMALL':2000")) {
+            long nowMillis = recorder.simulator.getEpochMillis();
+            String value =
+                    "{'name':'hot',%s,'ts':%d}".formatted(fields, nowMillis).replace('\'', '"');
+            new ReleaseFixture.InputRecord("events", 0, nowMillis, value).appendTo(recorder.log);
+        }
+        recorder.runFeed(2000);
+        return recorder.recordFixture(2000);
     }
 
     private static ReleaseFixture recordPartitionedSources() {

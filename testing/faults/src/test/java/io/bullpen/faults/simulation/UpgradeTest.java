@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.zip.InflaterInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,8 @@ class UpgradeTest extends ClusterFixture {
         "8f81eaf/aggregates, 3, true",
         "8f81eaf/sharing, 1, false",
         "8f81eaf/sharing, 4, true",
+        "8f81eaf/input-rules, 2, false",
+        "8f81eaf/input-rules, 3, true",
         "8f81eaf/partitioned, 3, true",
         "8f81eaf/plan-changes, 5, false",
         "8f81eaf/complete-merge, 3, false",
@@ -95,6 +98,24 @@ class UpgradeTest extends ClusterFixture {
                 assertPreserved(json.readAllBytes(), PositionLog.Progress.class);
             }
         }
+    }
+
+    @Test
+    void appliesTheCurrentRulesToLaterRecords() throws IOException {
+        restoreFixture("8f81eaf/input-rules");
+        cluster.startCoordinator("coordinator");
+        cluster.startWorker("worker", 2);
+        simulator.runFor(10_000);
+
+        long nowMillis = simulator.getEpochMillis();
+        String value = "{\"name\":\"new\",\"seen\":\"2026-03-01T00:00:00+0000\",\"ts\":%d}".formatted(nowMillis);
+        new ReleaseFixture.InputRecord("events", 0, nowMillis, value).appendTo(log);
+        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:03:00' FORCE");
+        simulator.runFor(3000);
+
+        assertThat(readResults("totals"))
+                .anyMatch(row -> row.contains("2026-03-01"))
+                .noneMatch(row -> row.contains("2026-02-19"));
     }
 
     private ReleaseFixture restoreFixture(String name) throws IOException {

@@ -92,7 +92,7 @@ final class ColumnValues {
         }
     }
 
-    private static @Nullable String findNumeral(FieldValue value) {
+    static @Nullable String findNumeral(FieldValue value) {
         return switch (value) {
             case FieldValue.Numeral(String text) -> text;
             case FieldValue.Text(String text) when NUMBER.matcher(text).matches() && fitsDigitLimit(text) -> text;

@@ -76,7 +76,7 @@ final class JsonRows implements ReferenceFormat {
         return quoted.append('"').toString();
     }
 
-    private static FieldValue parseRecord(byte[] bytes) throws IOException {
+    static FieldValue parseRecord(byte[] bytes) throws IOException {
         String text = ColumnValues.decodeUtf8(bytes);
         try (JsonParser parser = FACTORY.createParser(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text)) {
             FieldValue value = parser.nextToken() == null ? null : parseValue(parser, 0);

@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
@@ -70,14 +71,20 @@ public final class SourceDecoder {
         if (history.isMissing(ConfluentRows.readSchemaId(bytes), partition, record.offset())) {
             throw new IOException("the registry did not have the record's schema");
         }
-        FieldValue root = parser.parseValue(bytes);
+        List<@Nullable FieldValue> legacyFields = history.isLegacyRecord(partition, record.offset())
+                ? LegacyFields.parseFields(bytes, table, history)
+                : List.of();
+        // An Avro table of release 0.1.0 reads its fields by position, and so cannot have gained one.
+        FieldValue root =
+                !legacyFields.isEmpty() && table.format() == DataFormat.AVRO ? null : parser.parseValue(bytes);
         List<@Nullable Object[]> rows = new ArrayList<>(1);
         for (long rowCount = 1; rows.size() < rowCount; ) {
             @Nullable Object[] row = new Object[table.columns().size()];
             for (int index = 0; index < columnCount; index++) {
                 ColumnSource source = table.sources().get(index);
                 FieldValue value = switch (source) {
-                    case ColumnSource.Field(List<PathStep> path) -> followPath(root, path, rows.size());
+                    case ColumnSource.Field(List<PathStep> path) ->
+                        index < legacyFields.size() ? legacyFields.get(index) : followPath(root, path, rows.size());
                     case ColumnSource.ArrayLength(List<PathStep> path) -> countElements(followPath(root, path, 0));
                     case ColumnSource.RowNumber _ -> new FieldValue.Integral(BigDecimal.valueOf(rows.size() + 1L));
                     case ColumnSource.Metadata(String key) -> findMetadata(key, partition, record);
@@ -172,15 +179,19 @@ public final class SourceDecoder {
                 .filter(member -> member.aliases().contains(step.name()))
                 .toList();
         if (matches.isEmpty() && !step.exact() && !struct.map()) {
-            // The pattern, unlike equalsIgnoreCase, ignores only the case of ASCII letters.
+
             matches = struct.members().stream()
-                    .filter(member -> member.name().equalsIgnoreCase(step.name())
-                            && member.name().matches("(?i)" + Pattern.quote(step.name())))
+                    .filter(member -> equalsIgnoringAsciiCase(member.name(), step.name()))
                     .toList();
         }
         if (matches.stream().map(FieldValue.Member::name).distinct().count() > 1) {
             throw new IOException("several fields match " + step.name());
         }
         return matches.isEmpty() ? null : matches.getLast().value();
+    }
+
+    /** The pattern, unlike equalsIgnoreCase, ignores only the case of ASCII letters. */
+    static boolean equalsIgnoringAsciiCase(String left, String right) {
+        return left.equalsIgnoreCase(right) && left.matches("(?i)" + Pattern.quote(right));
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.reference.source;
 
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.AvroScanner;
@@ -26,6 +27,7 @@ final class PartitionBuffer {
     private static final int MAX_CHECKED_KEY_COUNT = 1 << 14;
 
     private final StreamTable table;
+    private final SchemaHistory history;
     private final int partition;
     private final long endOffset;
     private final SourceSelector selector;
@@ -43,10 +45,10 @@ final class PartitionBuffer {
         this.partition = partition;
         this.selector = selector;
         table = source.table();
+        history = source.schemaHistory();
         endOffset = source.ranges().get(partition).end();
-        classifier = new PartitionClassifier(
-                table, source.schemaHistory(), partition, source.advances(), source.arrivalBounds());
-        sourceDecoder = new SourceDecoder(table, source.schemaHistory());
+        classifier = new PartitionClassifier(table, history, partition, source.advances(), source.arrivalBounds());
+        sourceDecoder = new SourceDecoder(table, history);
         skipsRecords = AvroScanner.canScan(table) && !selector.equals(SourceSelector.ALL_ROWS);
     }
 
@@ -69,7 +71,9 @@ final class PartitionBuffer {
         AvroScanner scanner = new AvroScanner(table);
         Supplier<EventRow> decoder = () -> decodeScannedRow(records, scanner.getTimeNanos());
         while (records.advance() && records.getOffset() < endOffset) {
-            if (skipsRecords && trySkipRecord(records, scanner, decoder)) {
+            if (skipsRecords
+                    && !history.isLegacyRecord(partition, records.getOffset())
+                    && trySkipRecord(records, scanner, decoder)) {
                 continue;
             }
             switch (classifier.classifyRecord(CommittedRecord.copyOf(records))) {

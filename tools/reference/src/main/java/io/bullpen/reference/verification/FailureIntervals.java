@@ -8,6 +8,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.expression.TimeValues;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -18,13 +19,16 @@ record FailureIntervals(Catalog catalog) {
     /** The error record of a window result has a time just before the window's end. */
     private static final long WINDOW_TIME_NANOS = 1_000_000_000;
 
-    /** Returns false if the topic of {@code query} can hold rows that no version accounts for, or lacks its rows. */
-    boolean isComparable(QueryVersions query) {
+    /** Returns why the topic of {@code query} cannot be compared, if a failure has left it without some of its rows. */
+    Optional<String> explainOmission(QueryVersions query) {
         return catalog.failures().stream()
                 .filter(failure -> failure.topic().equals(query.getTopic())
                         && failure.lastVersionId()
                                 >= query.entries().getFirst().query().id())
-                .allMatch(failure -> !failure.topicDeleted() && isRepeated(failure, query));
+                .filter(failure -> failure.topicDeleted() || !isRepeated(failure, query))
+                .findFirst()
+                .map(failure -> "Query \"%s\" was not compared: it lacks results since it failed, because %s."
+                        .formatted(query.getName(), failure.reason()));
     }
 
     /** Returns true if the topic of {@code older} was deleted before {@code newer} began to write it. */
@@ -51,13 +55,15 @@ record FailureIntervals(Catalog catalog) {
                         entry.query().name().equals(name) && entry.topic().equals(topic));
     }
 
-    /** Returns true if versions with one plan and equal state have the output throughout the interval of {@code failure}. */
+    /** Returns true if versions with one plan and equal state have the output throughout the interval of {@code failure}, or to its end. */
     private static boolean isRepeated(QueryFailure failure, QueryVersions query) {
         Set<LogicalPlan> plans = new HashSet<>();
         Set<Long> historyStarts = new HashSet<>();
         long coveredNanos = failure.startNanos();
         for (QueryEntry entry : query.entries()) {
-            if (entry.endNanos() >= failure.startNanos() && coveredNanos < failure.computeEndNanos()) {
+            if (entry.hasOutput()
+                    && entry.endNanos() >= failure.startNanos()
+                    && coveredNanos < failure.computeEndNanos()) {
                 plans.add(entry.query().plan());
                 historyStarts.add(CutTimes.findReplayStart(
                         entry.query().plan(), entry.query().startNanos(), failure.startNanos()));
@@ -66,6 +72,10 @@ record FailureIntervals(Catalog catalog) {
                 }
             }
         }
-        return plans.size() <= 1 && historyStarts.size() <= 1 && coveredNanos >= failure.computeEndNanos();
+        boolean endsOutput = coveredNanos >= query.getLastWriter().endNanos()
+                && failure.plannedEndNanos() >= failure.computeEndNanos();
+        return plans.size() <= 1
+                && historyStarts.size() <= 1
+                && (endsOutput || coveredNanos >= failure.computeEndNanos());
     }
 }

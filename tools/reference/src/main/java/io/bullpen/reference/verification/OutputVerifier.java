@@ -73,10 +73,18 @@ public final class OutputVerifier {
 
     private VerificationReport compareWithRetries() {
         for (int attempt = 1; ; attempt++) {
-            List<QueryVersions> queries = sampleQueries(listQueries(catalogReader.get()));
+            Catalog catalog = catalogReader.get();
+            List<String> omissions = new ArrayList<>();
+            List<QueryVersions> comparable = new ArrayList<>();
+            for (QueryVersions query : listQueries(catalog)) {
+                new FailureIntervals(catalog)
+                        .explainOmission(query)
+                        .ifPresentOrElse(omissions::add, () -> comparable.add(query));
+            }
+            List<QueryVersions> queries = sampleQueries(comparable);
             VerificationContext context = takeSnapshot(queries);
             VerificationReport report = compareQueries(
-                    context, queries.stream().map(QueryVersions::getTopic).collect(Collectors.toSet()));
+                    context, queries.stream().map(QueryVersions::getTopic).collect(Collectors.toSet()), omissions);
             // A cluster that lags can record a statement at an event time that the snapshot already treats as final.
             if (report.differences().isEmpty() || attempt == MAX_ATTEMPT_COUNT || context.isCatalogCurrent()) {
                 return report;
@@ -93,7 +101,7 @@ public final class OutputVerifier {
                                 .toList());
         queries.removeIf(query ->
                 query.isDropped() && store.listOffsets(query.getTopic()).isEmpty());
-        queries.removeIf(query -> !new FailureIntervals(catalog).isComparable(query));
+
         return queries;
     }
 
@@ -127,13 +135,14 @@ public final class OutputVerifier {
                 store, catalogReader, namespace, options, catalogReader.get(), ranges, new AtomicBoolean());
     }
 
-    private VerificationReport compareQueries(VerificationContext context, Set<String> resultTopics) {
+    private VerificationReport compareQueries(
+            VerificationContext context, Set<String> resultTopics, List<String> omissions) {
         Map<String, List<QueryVersions>> queriesByTable = QueryVersions.listAll(context.catalog()).stream()
                 .filter(query -> resultTopics.contains(query.getTopic()))
                 .collect(Collectors.groupingBy(query -> query.findStream().name(), TreeMap::new, Collectors.toList()));
         return queriesByTable.entrySet().stream()
                 .map(entry -> compareStream(context, entry.getKey(), entry.getValue()))
-                .reduce(VerificationReport.createEmpty(options), VerificationReport::mergeWith);
+                .reduce(VerificationReport.createEmpty(options, omissions), VerificationReport::mergeWith);
     }
 
     private VerificationReport compareStream(VerificationContext context, String table, List<QueryVersions> queries) {

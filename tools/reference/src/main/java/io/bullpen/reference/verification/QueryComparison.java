@@ -16,9 +16,13 @@ final class QueryComparison {
     private final TopicComparison topic;
     private final @Nullable KeySample keySample;
 
+    /** The time below which a failed query can have rows in some partitions, beyond the end of its last version. */
+    private final long partialEndNanos;
+
     QueryComparison(VerificationContext context, QueryVersions query, @Nullable KeySample keySample) {
         this.keySample = keySample;
         this.query = query;
+        partialEndNanos = context.catalog().findEarliestEndNanos(query.getTopic());
         StandingQuery newest = query.getNewest().query();
         topic = TopicComparison.ofResults(
                 context,
@@ -42,7 +46,10 @@ final class QueryComparison {
     Stream<ReferenceQuery> streamReferenceQueries() {
         return query.entries().stream().map(entry -> {
             var keyFormatter = RowFormats.createKeyFormatter(entry.query().plan());
-            return ReferenceQuery.of(entry, keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)));
+            boolean partial = entry.endNanos() < partialEndNanos && entry.equals(query.getLastWriter());
+            return ReferenceQuery.of(
+                    partial ? entry.withEnd(partialEndNanos, null) : entry,
+                    keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)));
         });
     }
 
@@ -52,7 +59,10 @@ final class QueryComparison {
             StandingQuery version = entry.query();
             var keyFormatter = RowFormats.createKeyFormatter(version.plan());
             for (EventRow row : outputById.apply(version.id()).rows()) {
-                topic.expectRow(keyFormatter.apply(row.key()), RowFormats.encodeRow(row.values(), version));
+                topic.expectRow(
+                        keyFormatter.apply(row.key()),
+                        RowFormats.encodeRow(row.values(), version),
+                        row.timeNanos() < entry.endNanos());
             }
         }
         topic.readAhead();

@@ -2,6 +2,7 @@ package io.bullpen.reference.verification;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.StreamTable;
@@ -38,6 +39,10 @@ public record QueryVersions(List<QueryEntry> entries) {
 
     public QueryEntry getNewest() {
         return entries.getLast();
+    }
+
+    QueryEntry getLastWriter() {
+        return new QueryLineage(entries).getLastWriter();
     }
 
     String getName() {

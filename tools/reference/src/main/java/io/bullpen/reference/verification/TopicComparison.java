@@ -89,8 +89,8 @@ final class TopicComparison {
         matcher.retainKeys(newKeyFilter);
     }
 
-    void expectRow(@Nullable String key, byte[] value) {
-        matcher.addExpected(key, value, context.options().complete());
+    void expectRow(@Nullable String key, byte[] value, boolean required) {
+        matcher.addExpected(key, value, required && context.options().complete());
     }
 
     void expectSideRecord(String canonicalText, boolean required) {

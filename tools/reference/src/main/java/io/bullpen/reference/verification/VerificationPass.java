@@ -161,7 +161,8 @@ final class VerificationPass {
                 sideOutputs == null ? 0 : sideOutputs.getRejected().getMatchedCount(),
                 errors == null ? 0 : Math.min(errors.getMatchedCount(), expectedErrorCount),
                 context.options().sample(),
-                listDifferences());
+                listDifferences(),
+                List.of());
     }
 
     private List<StandingQuery> listVersions() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCounts by query name, the number of committed rows that equal the reference
  * @param differences the first difference of each output that was found to have one
+ * @param omissions a sentence for each query that could not be compared
  */
 public record VerificationReport(
         SortedMap<String, Long> rowCounts,
@@ -22,9 +23,10 @@ public record VerificationReport(
         long rejectedCount,
         long errorCount,
         VerificationOptions.@Nullable Sample sample,
-        List<String> differences) {
-    static VerificationReport createEmpty(VerificationOptions options) {
-        return new VerificationReport(new TreeMap<>(), 0, 0, 0, 0, options.sample(), List.of());
+        List<String> differences,
+        List<String> omissions) {
+    static VerificationReport createEmpty(VerificationOptions options, List<String> omissions) {
+        return new VerificationReport(new TreeMap<>(), 0, 0, 0, 0, options.sample(), List.of(), omissions);
     }
 
     /** Returns true if there is no difference and at least one result row was compared. */
@@ -55,6 +57,7 @@ public record VerificationReport(
                             sample.keyFraction(),
                             sample.keyFraction() < 1 ? ", which omits error records" : ""));
         }
+        omissions.forEach(text::add);
         return text.add(formatVerdict()).toString();
     }
 
@@ -68,7 +71,8 @@ public record VerificationReport(
                 rejectedCount + other.rejectedCount,
                 errorCount + other.errorCount,
                 sample,
-                Stream.concat(differences.stream(), other.differences.stream()).toList());
+                Stream.concat(differences.stream(), other.differences.stream()).toList(),
+                Stream.concat(omissions.stream(), other.omissions.stream()).toList());
     }
 
     private String formatVerdict() {
