@@ -224,7 +224,23 @@ public record Catalog(
         return latest != null && latest.active() && latest.number() == generation;
     }
 
-    /** Returns the slots of the first dataflow that has tasks. All dataflows follow its order, and so share its links. */
+    /** Returns true if the tasks of {@code generation} should run, as the active copy of their dataflow or as a standby. */
+    public boolean hasCopy(int dataflowId, int generation) {
+        DataflowEntry dataflow = dataflows.get(dataflowId);
+        return dataflow != null && dataflow.listCopies().stream().anyMatch(copy -> copy.number() == generation);
+    }
+
+    /** Counts the workers that have tasks, or had them before a generation change that is in progress. */
+    public int countAssignedWorkers() {
+        return (int) dataflows.values().stream()
+                .flatMap(dataflow -> Stream.ofNullable(dataflow.generation()))
+                .flatMap(generation -> Stream.concat(Stream.of(generation), generation.standbys().stream()))
+                .flatMap(copy -> copy.listWorkerIds().stream())
+                .distinct()
+                .count();
+    }
+
+    /** Returns the slots of the first dataflow that has tasks. Dataflows on the same slots follow its order, and so share its links. */
     public List<Generation.TaskSlot> listAssignedSlots() {
         return dataflows.values().stream()
                 .map(DataflowEntry::generation)

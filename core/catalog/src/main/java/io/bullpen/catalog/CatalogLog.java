@@ -29,6 +29,10 @@ public final class CatalogLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogLog.class);
     private static final int FETCH_BYTES = 8 << 20;
     private static final int FETCH_WAIT_MILLIS = 1000;
+    private static final int SHORT_FETCH_WAIT_MILLIS = 200;
+    /** The log counts as silent when an answer is this late. */
+    private static final int MAX_ANSWER_DELAY_MILLIS = 500;
+
     private static final int RETRY_MILLIS = 200;
 
     private final LogService log;
@@ -39,6 +43,8 @@ public final class CatalogLog {
     private final NavigableMap<Long, CompletableFuture<Catalog>> waitersByOffset = new TreeMap<>();
     private volatile Catalog catalog = Catalog.EMPTY;
     private long nextOffset;
+    private int fetchWaitMillis = FETCH_WAIT_MILLIS;
+    private int nextFetchWaitMillis = FETCH_WAIT_MILLIS;
 
     /** The catalog reflects all records below it. It trails {@code nextOffset} from a deleted range to the next snapshot. */
     private long appliedOffset;
@@ -92,7 +98,12 @@ public final class CatalogLog {
 
     /** Returns true if a fetch has succeeded recently, with or without records. Runs on the thread of the scope. */
     public boolean isConnected() {
-        return scope.getElapsedMillis() - lastFetchMillis < FETCH_WAIT_MILLIS * 3 / 2;
+        return scope.getElapsedMillis() - lastFetchMillis < fetchWaitMillis + MAX_ANSWER_DELAY_MILLIS;
+    }
+
+    /** Shortens the next fetches, so that {@link #isConnected} notices an outage sooner. Runs on the thread of the scope. */
+    public void setFrequentFetches(boolean frequent) {
+        nextFetchWaitMillis = frequent ? SHORT_FETCH_WAIT_MILLIS : FETCH_WAIT_MILLIS;
     }
 
     /** Returns the time since a fetch last succeeded, or 0 during a quota's delay. It is at most about a second while the log answers. */
@@ -143,8 +154,9 @@ public final class CatalogLog {
     }
 
     private void fetchRecords(LogReader reader) {
+        fetchWaitMillis = nextFetchWaitMillis;
         scope.whenDone(
-                reader.fetch(List.of(new PartitionFetch(partition, null, nextOffset, FETCH_BYTES)), FETCH_WAIT_MILLIS),
+                reader.fetch(List.of(new PartitionFetch(partition, null, nextOffset, FETCH_BYTES)), fetchWaitMillis),
                 results -> {
                     applyRecords(results.getFirst());
                     fetchRecords(reader);

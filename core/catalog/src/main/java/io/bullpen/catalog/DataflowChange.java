@@ -5,6 +5,7 @@ import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /**
  * Changes one part of a {@link DataflowEntry}. The entry lists every task and every worker reads the catalog, so recording
@@ -18,7 +19,11 @@ public sealed interface DataflowChange {
         return new CatalogChange.ChangeDataflow(dataflowId, this);
     }
 
-    /** Records the next generation number, which stops the tasks of the current generation. */
+    private static DataflowEntry changeGeneration(DataflowEntry dataflow, UnaryOperator<Generation> change) {
+        return dataflow.withGeneration(change.apply(Objects.requireNonNull(dataflow.generation())));
+    }
+
+    /** Records the next generation number, which stops the tasks of the current generation and of its standbys. */
     @Stored("ProposeGeneration")
     record ProposeGeneration() implements DataflowChange {
         @Override
@@ -34,9 +39,50 @@ public sealed interface DataflowChange {
             @Stored("recovery") Generation.Recovery recovery) implements DataflowChange {
         @Override
         public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
-            int number = Objects.requireNonNull(dataflow.generation()).number();
-            return dataflow.withGeneration(
-                    new Generation(number, true, slots.applyTo(catalog.listAssignedSlots()), recovery));
+            return changeGeneration(
+                    dataflow, proposed -> proposed.activateTasks(slots.applyTo(catalog.listAssignedSlots()), recovery));
+        }
+    }
+
+    /** Starts a standby of the active generation. {@code slots} are relative to {@link Catalog#listAssignedSlots}. */
+    @Stored("AddStandby")
+    record AddStandby(
+            @Stored("slots") SlotChanges slots,
+            @Stored("checkpoint") Checkpoint checkpoint) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return changeGeneration(
+                    dataflow, active -> active.withStandby(slots.applyTo(catalog.listAssignedSlots()), checkpoint));
+        }
+    }
+
+    /** Stops a standby. It has written nothing, so it needs no fence. */
+    @Stored("RemoveStandby")
+    record RemoveStandby(@Stored("number") int number) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return changeGeneration(dataflow, active -> active.withoutStandby(number));
+        }
+    }
+
+    /** Is {@link ProposeGeneration} for a standby, whose tasks keep running. */
+    @Stored("ProposeTakeover")
+    record ProposeTakeover(@Stored("number") int number) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return changeGeneration(dataflow, active -> active.proposeTakeover(number));
+        }
+    }
+
+    /** Lets the proposed standby write the output that {@code recovery} does not cover. */
+    @Stored("CompleteTakeover")
+    record CompleteTakeover(@Stored("recovery") Generation.Recovery recovery) implements DataflowChange {
+        @Override
+        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            return changeGeneration(
+                    dataflow,
+                    proposed -> proposed.activateTasks(
+                            proposed.standbys().getFirst().tasks(), recovery));
         }
     }
 

@@ -112,10 +112,15 @@ public record DataflowEntry(
         return generation != null && generation.active() && generation.tasks().isEmpty();
     }
 
+    /** Returns {@link Generation#listCopies}. */
+    public List<Generation> listCopies() {
+        return generation == null ? List.of() : generation.listCopies();
+    }
+
     /** Returns the successor of the current generation, not yet active. */
     public Generation proposeGeneration() {
         if (generation != null) {
-            return new Generation(generation.number() + 1, false, generation.tasks(), generation.recovery());
+            return new Generation(generation.lastNumber() + 1, false, generation.tasks(), generation.recovery());
         }
         Checkpoint start = Checkpoint.createInitial(Position.atTime(startNanos), startPoints);
         return new Generation(

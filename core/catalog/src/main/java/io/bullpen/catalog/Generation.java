@@ -5,6 +5,10 @@ import io.bullpen.data.Stored;
 import io.bullpen.environment.log.ReadPosition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One assignment of a dataflow to workers.
@@ -13,12 +17,25 @@ import java.util.Map;
  * @param active true once all earlier generations are fenced and {@code recovery} describes what they committed
  * @param tasks by task index; until the generation is active, those of the last active generation
  * @param recovery where {@code tasks} started
+ * @param standbys the inactive generations that compute the same rows as this active one. During a takeover, the one
+ *     that has {@code number}.
+ * @param lastNumber the highest number that any generation of the dataflow has had
  */
 public record Generation(
         @Stored("number") int number,
         @Stored("active") boolean active,
         @Stored("tasks") List<TaskSlot> tasks,
-        @Stored("recovery") Recovery recovery) {
+        @Stored("recovery") Recovery recovery,
+        @Stored(value = "standbys", defaultJson = "[]") List<Generation> standbys,
+        @Stored(value = "lastNumber", defaultJson = "0") int lastNumber) {
+    public Generation(int number, boolean active, List<TaskSlot> tasks, Recovery recovery) {
+        this(number, active, tasks, recovery, List.of(), number);
+    }
+
+    public Generation {
+        lastNumber = Math.max(lastNumber, number);
+    }
+
     /**
      * The thread that runs a task.
      *
@@ -60,6 +77,42 @@ public record Generation(
         }
     }
 
+    /** Returns the generations whose tasks should run: this one if it is active, and the standbys. */
+    public List<Generation> listCopies() {
+        return active ? Stream.concat(Stream.of(this), standbys.stream()).toList() : standbys;
+    }
+
+    public Set<String> listWorkerIds() {
+        return tasks.stream().map(TaskSlot::workerId).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    Generation withStandby(List<TaskSlot> slots, Checkpoint checkpoint) {
+        var start = new Recovery(lastNumber + 1, checkpoint, OutputPositions.NONE, Map.of(), Map.of(), RowCounts.ZERO);
+        Generation added = new Generation(lastNumber + 1, false, slots, start);
+        List<Generation> all =
+                Stream.concat(standbys.stream(), Stream.of(added)).toList();
+        return new Generation(number, active, tasks, recovery, all, added.number);
+    }
+
+    Generation withoutStandby(int standbyNumber) {
+        List<Generation> others = standbys.stream()
+                .filter(standby -> standby.number != standbyNumber)
+                .toList();
+        return new Generation(number, active, tasks, recovery, others, lastNumber);
+    }
+
+    /** The other standbys end, because they may be ahead of the one that takes over, and so of its next cut. */
+    Generation proposeTakeover(int standbyNumber) {
+        List<Generation> successor = standbys.stream()
+                .filter(standby -> standby.number == standbyNumber)
+                .toList();
+        return new Generation(standbyNumber, false, tasks, recovery, successor, lastNumber);
+    }
+
+    Generation activateTasks(List<TaskSlot> slots, Recovery start) {
+        return new Generation(number, true, slots, start, List.of(), lastNumber);
+    }
+
     Generation withAddedRows(RowCounts added) {
         RowCounts sums = RowCounts.sumCounts(List.of(recovery.rowCounts(), added), _ -> true);
         return new Generation(
@@ -72,6 +125,8 @@ public record Generation(
                         recovery.outputs(),
                         recovery.sideOutputOffsets(),
                         recovery.readPositions(),
-                        sums));
+                        sums),
+                standbys,
+                lastNumber);
     }
 }

@@ -120,7 +120,9 @@ final class ClusterMetrics {
         }
         storedOffsets.forEach((table, offsets) -> catalog.listDataflows(table)
                 .forEach(dataflow -> addOffsets(
-                        createLabels(dataflow, table), status.findCheckpoint(dataflow, table), offsets.join())));
+                        createLabels(dataflow, table),
+                        dataflow.getInput(table).selectMark(status.findLatestCheckpoint(dataflow)),
+                        offsets.join())));
     }
 
     private static Labels createLabels(DataflowEntry dataflow, String table) {

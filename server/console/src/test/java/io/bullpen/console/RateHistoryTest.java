@@ -52,7 +52,8 @@ class RateHistoryTest {
                 Map.of(),
                 Map.of(TaskMetric.ACCEPTED_RECORDS, acceptedCount),
                 null,
-                QueryDiagnostics.EMPTY);
+                QueryDiagnostics.EMPTY,
+                null);
         history.addSample(
                 second * 1000L, List.of(new DataflowProgress(DATAFLOW, List.of(task), new ClusterStatus(List.of()))));
     }

@@ -112,7 +112,8 @@ class StatusStatementsTest extends SessionFixture {
                 Map.of(),
                 Map.of(TaskMetric.LATE_RECORDS, 3L),
                 null,
-                QueryDiagnostics.EMPTY);
+                QueryDiagnostics.EMPTY,
+                null);
         control.status = new ClusterStatus(List.of(
                 new ClusterStatus.WorkerStatus("w1", "host:1", 1, ClusterStatus.State.ACTIVE, 20, List.of(task))));
     }

@@ -7,6 +7,7 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.StoredState;
 import io.bullpen.dataflow.host.TaskContext;
 import io.bullpen.dataflow.memory.PageList;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +40,10 @@ public final class CheckpointStore {
     private final String topic;
     private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
 
-    /** Each commits the state of a query that was suspended since the last checkpoint. */
-    private final Deque<Supplier<CompletableFuture<?>>> queryStateWrites = new ArrayDeque<>();
+    /** The state of each query that was suspended since the last checkpoint. */
+    private final Deque<QueryState> queryStates = new ArrayDeque<>();
+
+    private record QueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints) {}
 
     public CheckpointStore(TaskContext context, LogWriter writer) {
         this.context = context;
@@ -50,26 +52,23 @@ public final class CheckpointStore {
     }
 
     /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
-    public void addQueryState(int queryId, PageList contents, List<SourcePoint> replayPoints) {
-        Namespace namespace = context.host().getNamespace();
-        queryStateWrites.add(() -> commitFile(namespace.getCheckpointTopic(queryId), "saved", contents)
-                .thenComposeAsync(
-                        file -> {
-                            var part = new PositionLog.SavedPart(
-                                    context.id().generation(),
-                                    context.id().index(),
-                                    context.getTaskCount(),
-                                    file,
-                                    replayPoints);
-                            return writer.commit(List.of(PositionLog.encodeProgress(namespace, queryId, part)));
-                        },
-                        context.scope()));
+    public void addQueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints) {
+        queryStates.add(new QueryState(queryId, position, contents, replayPoints));
+    }
+
+    /** Forgets the state of the queries that another generation has stored, before its checkpoint at {@code checkpoint}. */
+    public void discardQueryStates(Position checkpoint) {
+        while (!queryStates.isEmpty()
+                && checkpoint.isAbove(queryStates.element().position())) {
+            queryStates.remove().contents().release();
+        }
     }
 
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
     public CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, PageList contents) {
-        if (!queryStateWrites.isEmpty()) {
-            return queryStateWrites.remove().get().thenComposeAsync(_ -> writeFile(step, contents), context.scope());
+        if (!queryStates.isEmpty()) {
+            return commitQueryState(queryStates.remove())
+                    .thenComposeAsync(_ -> writeFile(step, contents), context.scope());
         }
         return commitFile(topic, Long.toString(step), contents)
                 .thenApplyAsync(
@@ -119,6 +118,22 @@ public final class CheckpointStore {
                         _ -> {},
                         failure ->
                                 LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
+    }
+
+    private CompletableFuture<?> commitQueryState(QueryState state) {
+        Namespace namespace = context.host().getNamespace();
+        return commitFile(namespace.getCheckpointTopic(state.queryId()), "saved", state.contents())
+                .thenComposeAsync(
+                        file -> {
+                            var part = new PositionLog.SavedPart(
+                                    context.id().generation(),
+                                    context.id().index(),
+                                    context.getTaskCount(),
+                                    file,
+                                    state.replayPoints());
+                            return writer.commit(List.of(PositionLog.encodeProgress(namespace, state.queryId(), part)));
+                        },
+                        context.scope());
     }
 
     private CompletableFuture<Checkpoint.StateFile> commitFile(String fileTopic, String suffix, PageList contents) {

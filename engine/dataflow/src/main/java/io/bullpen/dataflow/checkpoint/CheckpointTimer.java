@@ -7,12 +7,19 @@ import io.bullpen.environment.Scheduler;
 public final class CheckpointTimer {
     private final Scheduler clock;
     private Position position;
+    private Position completePosition;
     private long openedMillis;
     private boolean open;
 
     public CheckpointTimer(Scheduler clock, Position restoredPosition) {
         this.clock = clock;
-        position = restoredPosition;
+        restartAt(restoredPosition);
+    }
+
+    /** Begins an interval now, after the checkpoint of an earlier generation. */
+    public void restartAt(Position inherited) {
+        position = inherited;
+        completePosition = inherited;
         openedMillis = clock.getElapsedMillis();
     }
 
@@ -24,6 +31,10 @@ public final class CheckpointTimer {
     /** Returns the position of the open checkpoint, or else of the last complete one. */
     public Position getPosition() {
         return position;
+    }
+
+    public Position getCompletePosition() {
+        return completePosition;
     }
 
     long getAgeMillis() {
@@ -38,5 +49,6 @@ public final class CheckpointTimer {
 
     public void completeCheckpoint() {
         open = false;
+        completePosition = position;
     }
 }

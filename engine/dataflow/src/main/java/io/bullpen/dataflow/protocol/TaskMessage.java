@@ -8,6 +8,7 @@ public sealed interface TaskMessage
         permits TaskMessage.ProgressRequest,
                 TaskMessage.Progress,
                 TaskMessage.StepStart,
+                TaskMessage.ActiveSteps,
                 TaskMessage.Bundle,
                 TaskMessage.OutputCommitted,
                 CheckpointPart {
@@ -23,6 +24,7 @@ public sealed interface TaskMessage
      * @param creditedStep the last step for which the task holds no more than its share of memory
      * @param stepBytes the larger of the bytes that the task sent and received in that step
      * @param firstRowNanos the lowest event time of a buffered row, or {@code Long.MAX_VALUE}
+     * @param committed the end of the last step whose output is committed
      */
     record Progress(
             long announcedStep,
@@ -30,7 +32,8 @@ public sealed interface TaskMessage
             boolean backlogged,
             long creditedStep,
             long stepBytes,
-            long firstRowNanos)
+            long firstRowNanos,
+            Position committed)
             implements TaskMessage {
         /** Returns true if no more than a watermark has changed since {@code previous}. */
         public boolean differsOnlyInWatermark(Progress previous) {
@@ -45,7 +48,8 @@ public sealed interface TaskMessage
                     limiting.backlogged,
                     Math.min(creditedStep, other.creditedStep),
                     Math.max(stepBytes, other.stepBytes),
-                    Math.min(firstRowNanos, other.firstRowNanos));
+                    Math.min(firstRowNanos, other.firstRowNanos),
+                    Position.min(committed, other.committed));
         }
     }
 
@@ -70,6 +74,18 @@ public sealed interface TaskMessage
             return checkpoint || planChange || backlogged;
         }
     }
+
+    /**
+     * Tells a standby how far the active generation has come. It is the only message between generations. Each one
+     * replaces all earlier ones, so any may be lost.
+     *
+     * @param catalogVersion the catalog version that the last step assumes
+     * @param committed the position below which all output is committed
+     * @param checkpoint the position of the last complete checkpoint
+     * @param stepEnds the ends of all announced steps above {@code committed}, at which writers may commit
+     */
+    record ActiveSteps(long catalogVersion, Position committed, Position checkpoint, List<Position> stepEnds)
+            implements TaskMessage {}
 
     /**
      * Carries output of {@code stage} over one hop of the {@link Shuffle}.

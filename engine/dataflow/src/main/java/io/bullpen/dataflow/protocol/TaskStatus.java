@@ -2,6 +2,7 @@ package io.bullpen.dataflow.protocol;
 
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCounts the records that this task has committed
  * @param recentErrors by query ID, the reason of an evaluation error that this task has committed in the last minutes
  * @param lastCheckpoint the dataflow's last complete checkpoint, which only task 0 reports
+ * @param standby null if the task's generation is active
  */
 public record TaskStatus(
         int dataflowId,
@@ -24,7 +26,8 @@ public record TaskStatus(
         Map<Integer, String> recentErrors,
         Map<TaskMetric, Long> metrics,
         @Nullable CheckpointStatus lastCheckpoint,
-        QueryDiagnostics diagnostics) {
+        QueryDiagnostics diagnostics,
+        @Nullable StandbyStatus standby) {
 
     /**
      * The progress of one source partition.
@@ -43,6 +46,25 @@ public record TaskStatus(
             RecentOutcomes outcomes,
             @Nullable BoundRequest boundRequest,
             List<Integer> awaitedSchemaIds) {}
+
+    /**
+     * The progress of a standby's task.
+     *
+     * @param computed the end of its last finished step
+     * @param lagMillis the time since it last was known to have computed all committed output, or {@code Long.MAX_VALUE}
+     */
+    public record StandbyStatus(Position computed, long lagMillis) {
+        /** Is more than twice the interval at which the active generation reports its committed position. */
+        private static final int MAX_CURRENT_LAG_MILLIS = 500;
+
+        public boolean isCurrent() {
+            return lagMillis <= MAX_CURRENT_LAG_MILLIS;
+        }
+
+        public StandbyStatus combine(StandbyStatus other) {
+            return new StandbyStatus(Position.min(computed, other.computed), Math.max(lagMillis, other.lagMillis));
+        }
+    }
 
     /** A complete checkpoint, with the time from its cut to its completion. */
     public record CheckpointStatus(

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.RowCounts;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.PagedChunk;
 import io.bullpen.dataflow.memory.Page;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Commits whole steps and side outputs, each time together with the position that they reach. What arrives until the
  * next commit is due forms one transaction.
  */
-public final class TransactionalSink {
+public final class TransactionalSink implements TaskSink {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionalSink.class);
     private final TaskId id;
     private final Namespace namespace;
@@ -100,7 +101,7 @@ public final class TransactionalSink {
         counter.retainQueries(topicsByQuery.keySet());
     }
 
-    /** Adds all of this writer's rows of the step that ends at {@code end}. The future completes on the task's thread. */
+    @Override
     public CompletableFuture<Void> addStep(Position end, List<PagedChunk> chunks) {
         for (PagedChunk chunk : chunks) {
             counter.countChunk(chunk);
@@ -118,28 +119,29 @@ public final class TransactionalSink {
         return next.committed;
     }
 
-    /** Adds the late or rejected record for {@code sourceOffset}. Offsets of one partition increase. */
-    public void addSideOutput(int sourcePartition, long sourceOffset, RecordChunk record) {
+    @Override
+    public void addSideOutput(SourcePoint source, RecordChunk record) {
         addChunk(new PendingChunk(record.partition(), Page.of(record.records())));
-        sideOutputOffsets.put(sourcePartition, sourceOffset + 1);
+        sideOutputOffsets.put(source.partition(), source.offset() + 1);
     }
 
+    @Override
     public void setReadPosition(int sourcePartition, ReadPosition readPosition) {
         readPositions.put(sourcePartition, readPosition);
     }
 
-    /** Makes the next flush commit the read positions, even without rows. The future completes on the task's thread. */
+    @Override
     public CompletableFuture<Void> requireReadPositions() {
         next.storesReadPositions = !readPositions.isEmpty();
         return next.committed;
     }
 
-    /** Exempts what has been added from the schedule. */
+    @Override
     public void expediteCommit() {
         next.expedited = true;
     }
 
-    /** Commits what has been added, as soon as it is due and no commit is in flight. */
+    @Override
     public void flush() {
         if (committing || (next.chunks.isEmpty() && next.stepCount == 0 && !next.storesReadPositions)) {
             return;
@@ -187,9 +189,10 @@ public final class TransactionalSink {
     }
 
     /**
-     * Returns true while the task must neither return step credits nor fetch. The commit in flight does not count: a
-     * large one would stop all tasks, and this writer, which is the bottleneck, would then wait for its next rows.
+     * The commit in flight does not count: a large one would stop all tasks, and this writer,
+     * which is the bottleneck, would then wait for its next rows.
      */
+    @Override
     public boolean isFull() {
         return next.byteCount > maxPendingBytes;
     }

@@ -4,13 +4,14 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Json;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
 import io.bullpen.dataflow.host.TaskContext;
 import io.bullpen.dataflow.protocol.TaskMetric;
-import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
@@ -25,10 +26,10 @@ final class SideOutputs {
     private final TaskContext context;
     private final DataflowInput input;
     private final StreamEntry stream;
-    private final TransactionalSink sink;
+    private final TaskSink sink;
     private DataflowEntry dataflow;
 
-    SideOutputs(TaskContext context, DataflowInput input, StreamEntry stream, TransactionalSink sink) {
+    SideOutputs(TaskContext context, DataflowInput input, StreamEntry stream, TaskSink sink) {
         this.context = context;
         this.input = input;
         this.stream = stream;
@@ -70,8 +71,7 @@ final class SideOutputs {
         ByteWriter encoded = new ByteWriter();
         EncodedRecords.appendRecord(encoded, null, JSON.encodeValue(value));
         sink.addSideOutput(
-                input.toPartitionId(partition.getIndex()),
-                record.getOffset(),
+                new SourcePoint(input.toPartitionId(partition.getIndex()), record.getOffset(), watermarkNanos),
                 new RecordChunk(target, encoded.toSlice()));
     }
 

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.source;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -13,7 +14,7 @@ import io.bullpen.dataflow.host.TaskContext;
 import io.bullpen.dataflow.protocol.MissingData;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
-import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -41,16 +42,19 @@ final class SourceReader {
     private final TaskContext context;
     private final DataflowInput input;
     private final StreamEntry stream;
-    private final TransactionalSink sink;
+    private final TaskSink sink;
     private final Runnable progressListener;
     private final List<SourcePartition> partitions = new ArrayList<>();
     private final RecordClassifier classifier;
     private final SideOutputs sideOutputs;
-    private final TruncationGuard truncationGuard;
+
     private final RowBuffer buffer;
     private final RowSampler sampler;
     private final SequenceLayout sequences;
     private @Nullable LogReader reader;
+    private TruncationGuard truncationGuard;
+    /** How far earlier generations have read, until the next fetch confirms it. */
+    private @Nullable Map<Integer, ReadPosition> unconfirmedPositions;
 
     private long catalogVersion;
     private long heldVersion = -1;
@@ -62,11 +66,7 @@ final class SourceReader {
     private @Nullable Runnable heldFetch;
 
     SourceReader(
-            TaskContext context,
-            DataflowInput input,
-            StreamEntry stream,
-            TransactionalSink sink,
-            Runnable progressListener) {
+            TaskContext context, DataflowInput input, StreamEntry stream, TaskSink sink, Runnable progressListener) {
         this.context = context;
         this.input = input;
         this.stream = stream;
@@ -75,8 +75,7 @@ final class SourceReader {
         classifier = new RecordClassifier(stream);
         sequences = SequenceLayout.of(stream.table());
         sideOutputs = new SideOutputs(context, input, stream, sink);
-        truncationGuard = new TruncationGuard(
-                stream.table().topic(), input, context.generation().recovery());
+        inheritPositions(context.generation().recovery());
         buffer = new RowBuffer(
                 stream.table(),
                 context.getSettings(),
@@ -102,6 +101,11 @@ final class SourceReader {
                         stream.table(), start, context.scope().getElapsedMillis()));
             }
         }
+    }
+
+    void inheritPositions(Generation.Recovery recovery) {
+        truncationGuard = new TruncationGuard(stream.table().topic(), input, recovery);
+        unconfirmedPositions = input.selectValues(recovery.readPositions());
     }
 
     RowBuffer getBuffer() {
@@ -167,8 +171,9 @@ final class SourceReader {
         }
         fetching = true;
         fetchStartMillis = context.scope().getElapsedMillis();
-        if (reader == null) {
-            openReader();
+        if (unconfirmedPositions != null) {
+            confirmPositions(unconfirmedPositions);
+            unconfirmedPositions = null;
             return;
         }
         int maxBytes = Math.max(1, context.getSettings().maxFetchBytes() / partitions.size());
@@ -178,7 +183,7 @@ final class SourceReader {
 
         context.scope()
                 .whenDone(
-                        reader.fetch(requests, FETCH_WAIT_MILLIS),
+                        getReader().fetch(requests, FETCH_WAIT_MILLIS),
                         results -> onFetched(selected, results),
                         this::onFetchFailure);
     }
@@ -187,21 +192,26 @@ final class SourceReader {
      * Confirms that the log still has what earlier generations read. A replay would not notice that a partition was
      * truncated and has grown again, and would skip the new records at the old offsets.
      */
-    private void openReader() {
-        reader = new FallbackReader(
-                context.host().getLog(),
-                new ArchiveTopic(context.host()
-                        .getNamespace()
-                        .getArchiveTopic(context.id().dataflowId())),
-                input);
-        context.scope().addCloseAction(reader::close);
-        Map<Integer, ReadPosition> inherited =
-                input.selectValues(context.generation().recovery().readPositions());
+    private void confirmPositions(Map<Integer, ReadPosition> inherited) {
         List<PartitionFetch> requests = partitions.stream()
                 .map(partition -> createFetch(
                         partition, inherited.getOrDefault(partition.getIndex(), partition.getReadPosition()), 1))
                 .toList();
-        context.scope().whenDone(reader.fetch(requests, 0), _ -> resumeFetching(), this::onFetchFailure);
+        context.scope().whenDone(getReader().fetch(requests, 0), _ -> resumeFetching(), this::onFetchFailure);
+    }
+
+    /** A task without partitions opens no reader. */
+    private LogReader getReader() {
+        if (reader == null) {
+            reader = new FallbackReader(
+                    context.host().getLog(),
+                    new ArchiveTopic(context.host()
+                            .getNamespace()
+                            .getArchiveTopic(context.id().dataflowId())),
+                    input);
+            context.scope().addCloseAction(reader::close);
+        }
+        return reader;
     }
 
     private PartitionFetch createFetch(SourcePartition partition, ReadPosition position, int maxBytes) {

@@ -1,12 +1,13 @@
 package io.bullpen.dataflow.source;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.host.TaskContext;
 import io.bullpen.dataflow.protocol.TaskStatus;
-import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.runtime.Step;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public final class SourceReaders {
     private final List<SourceReader> readers;
     private final List<RowBuffer> buffers;
 
-    public SourceReaders(TaskContext context, Catalog catalog, TransactionalSink sink, Runnable progressListener) {
+    public SourceReaders(TaskContext context, Catalog catalog, TaskSink sink, Runnable progressListener) {
         readers = context.dataflow().listInputs().stream()
                 .map(input ->
                         new SourceReader(context, input, catalog.getStream(input.table()), sink, progressListener))
@@ -71,6 +72,11 @@ public final class SourceReaders {
         return readers.stream()
                 .flatMap(reader -> reader.advanceReplayPoints(released).stream())
                 .toList();
+    }
+
+    /** Checks the source against what the generation before a takeover has read. */
+    public void inheritPositions(Generation.Recovery recovery) {
+        readers.forEach(reader -> reader.inheritPositions(recovery));
     }
 
     public List<TaskStatus.PartitionStatus> sampleStatus() {

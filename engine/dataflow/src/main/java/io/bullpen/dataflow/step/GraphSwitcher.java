@@ -133,7 +133,7 @@ final class GraphSwitcher {
                 .map(entry -> entry.query().id())
                 .toList();
         if (!suspendedIds.isEmpty()) {
-            suspendedIds.forEach(id -> store.addQueryState(id, complete.writeQueryState(id), replayPoints));
+            suspendedIds.forEach(id -> store.addQueryState(id, start, complete.writeQueryState(id), replayPoints));
             replaceGraph(catalog, catalog.listRunningQueries(context.id().dataflowId(), timeNanos), timeNanos);
         }
     }

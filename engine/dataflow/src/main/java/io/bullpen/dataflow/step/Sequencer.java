@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides event order into steps for all tasks of a generation. A step ends no later than every reader's limit, the
  * next recorded cut, and the next position that an earlier generation committed.
+ *
+ * <p>In a standby, it also ends a step wherever the active generation may have committed, and never passes that
+ * generation's last step. So a cut that is recorded under a hold of the active sequencer is above the standby too.
  */
 public final class Sequencer {
     /** The steps that may be in progress at once. More of them hide stragglers, and cost memory. */
@@ -68,12 +71,14 @@ public final class Sequencer {
     private Position lastEnd;
     private long nextStepMillis;
     private TaskMessage.@Nullable Progress progress;
+    /** The active generation's committed position and later step ends, or null if this generation is the active one. */
+    private @Nullable NavigableSet<Position> followedEnds;
 
     /** Identifies a plan and the versions of the reference tables that it joins. */
     private record PlanVersion(List<Integer> queryIds, PlanChoices choices, long referenceChangeCount) {}
 
     /**
-     * Continues from the recovery of the active generation of {@code dataflow}.
+     * Continues from the recovery of the generation of {@code dataflow}, which is a standby unless it is active.
      *
      * @param intervalMillis the least time between steps without a backlog
      */
@@ -92,8 +97,9 @@ public final class Sequencer {
         this.intervalMillis = intervalMillis;
         rowBudget = new RowBudget(settings);
         spanBudget = new SpanBudget(settings.maxStepBytes());
-        Generation.Recovery recovery =
-                Objects.requireNonNull(dataflow.generation()).recovery();
+        Generation generation = Objects.requireNonNull(dataflow.generation());
+        followedEnds = generation.active() ? null : new TreeSet<>();
+        Generation.Recovery recovery = generation.recovery();
         lastEnd = recovery.checkpoint().position();
         nextStepMillis = scope.getElapsedMillis();
         committedPositions.addAll(recovery.outputs().positions());
@@ -145,6 +151,21 @@ public final class Sequencer {
         checkpointRequested = true;
     }
 
+    /** Lets a standby advance to the last of {@code steps}, once it has the catalog version that they assume. */
+    public void followSteps(TaskMessage.ActiveSteps steps) {
+        heldVersion = Math.max(heldVersion, steps.catalogVersion() - 1);
+        followedEnds = new TreeSet<>(steps.stepEnds());
+        followedEnds.add(steps.committed());
+        tryStartStep();
+    }
+
+    /** Lets a standby choose its own steps, from the next catalog on. */
+    public void takeOver(Generation.Recovery recovery) {
+        followedEnds = null;
+        committedPositions.addAll(recovery.outputs().positions());
+        checkpoints.restartAt(recovery.checkpoint().position());
+    }
+
     private PlanVersion computePlanVersion(Catalog source) {
         List<StandingQuery> queries = source.listRunningQueries(dataflow.id(), lastEnd.timeNanos());
         return new PlanVersion(
@@ -158,6 +179,7 @@ public final class Sequencer {
 
     private void tryStartStep() {
         if (catalog.version() <= heldVersion
+                || (followedEnds != null && followedEnds.higher(lastEnd) == null)
                 || progress == null
                 || progress.announcedStep() < lastStep
                 || progress.creditedStep() + STEP_CREDITS <= lastStep) {
@@ -174,12 +196,14 @@ public final class Sequencer {
         Position boundary = findNextBoundary(progress.firstRowNanos());
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
-        } else if (backlogged
-                || CommitSchedule.passesWholeSecond(lastEnd, limit)
-                || scope.getElapsedMillis() >= nextStepMillis) {
+        } else if (backlogged || (followedEnds == null ? isStepDue(limit) : limit.equals(boundary))) {
             // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
             startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
         }
+    }
+
+    private boolean isStepDue(Position limit) {
+        return CommitSchedule.passesWholeSecond(lastEnd, limit) || scope.getElapsedMillis() >= nextStepMillis;
     }
 
     private Position findNextBoundary(long firstRowNanos) {
@@ -187,6 +211,9 @@ public final class Sequencer {
                 Position.atTime(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE));
         // A merge is a cut of the primary alone. If its source passed it, both would commit the rows above it.
         Position boundary = Position.min(Position.min(cut, stop), spanBudget.findLatestEnd(lastEnd, firstRowNanos));
+        if (followedEnds != null) {
+            boundary = Position.min(boundary, Objects.requireNonNull(followedEnds.higher(lastEnd)));
+        }
         return Position.min(boundary, Objects.requireNonNullElse(committedPositions.higher(lastEnd), boundary));
     }
 
@@ -201,6 +228,9 @@ public final class Sequencer {
 
     /** A pending merge and a suspension need a checkpoint at once. */
     private boolean isCheckpointDue(Position end) {
+        if (followedEnds != null) {
+            return false;
+        }
         if (holdsSuspendedState || (end.equals(stop) && !dataflow.primary())) {
             return checkpoints.isDue(end, 0);
         }

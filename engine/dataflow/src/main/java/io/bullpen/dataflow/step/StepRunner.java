@@ -13,7 +13,7 @@ import io.bullpen.dataflow.protocol.CheckpointPart;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
-import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Scope;
 import java.util.LinkedHashMap;
@@ -34,7 +34,7 @@ public final class StepRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
     private final TaskContext context;
     private final SourceReaders readers;
-    private final TransactionalSink sink;
+    private final TaskSink sink;
     private final CheckpointStore store;
     private final Runnable progressListener;
     private final OutputRouter outputRouter;
@@ -56,7 +56,7 @@ public final class StepRunner {
             TaskContext context,
             Catalog catalog,
             SourceReaders readers,
-            TransactionalSink sink,
+            TaskSink sink,
             CheckpointStore store,
             Runnable progressListener) {
         this.context = context;

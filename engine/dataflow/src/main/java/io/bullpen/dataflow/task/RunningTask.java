@@ -1,6 +1,8 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointCollector;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
@@ -14,12 +16,15 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.sink.CommitSchedule;
+import io.bullpen.dataflow.sink.StandbySink;
+import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.sink.TransactionalSink;
 import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.dataflow.step.ProgressReporter;
 import io.bullpen.dataflow.step.RowBudget;
 import io.bullpen.dataflow.step.Sequencer;
 import io.bullpen.dataflow.step.StateMonitor;
+import io.bullpen.dataflow.step.StepPublisher;
 import io.bullpen.dataflow.step.StepRunner;
 import io.bullpen.environment.log.LogWriter;
 import java.util.EnumMap;
@@ -28,14 +33,23 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the parts of a task that is entitled to write, and reports their progress to the sequencer. */
+/** Connects the parts of a task that has opened its writers, and reports their progress to the sequencer. */
 final class RunningTask {
+    /** The output that a standby holds, in steps of the largest size. A writer has up to half of that uncommitted. */
+    private static final int MAX_HELD_STEPS = 8;
+
     private final TaskContext context;
     private final TransactionalSink sink;
+    /** Precedes {@code sink} in a task that has started as a standby. */
+    private final @Nullable StandbySink standbySink;
+
+    private final TaskSink output;
+    private final CheckpointStore store;
     private final SourceReaders readers;
     private final StepRunner runner;
     private final CheckpointCollector checkpoints;
     private final @Nullable Sequencer sequencer;
+    private final StepPublisher publisher;
     private final ProgressReporter reporter;
     private final StateMonitor stateMonitor;
     private long creditedStep;
@@ -45,6 +59,7 @@ final class RunningTask {
 
     RunningTask(TaskContext context, Catalog catalog, LogWriter outputWriter, CheckpointStore store) {
         this.context = context;
+        this.store = store;
         Position start = context.getCheckpoint().position();
         sink = new TransactionalSink(
                 context.id(),
@@ -55,10 +70,19 @@ final class RunningTask {
                 2 * context.getSettings().maxStepBytes(),
                 new CommitSchedule(context.getSettings().latencyTargetMillis(), context.getStepIntervalMillis()),
                 this::onProgress);
-        readers = new SourceReaders(context, catalog, sink, this::onProgress);
-        runner = new StepRunner(context, catalog, readers, sink, store, this::onProgress);
+        standbySink = context.generation().active()
+                ? null
+                : new StandbySink(
+                        sink,
+                        context.scope(),
+                        start,
+                        MAX_HELD_STEPS * context.getSettings().maxStepBytes());
+        output = standbySink == null ? sink : standbySink;
+        readers = new SourceReaders(context, catalog, output, this::onProgress);
+        runner = new StepRunner(context, catalog, readers, output, store, this::onProgress);
         CheckpointTimer timer = new CheckpointTimer(context.scope(), start);
         checkpoints = new CheckpointCollector(context.links(), context.scope(), store, timer);
+        publisher = new StepPublisher(context, timer);
         sequencer = context.links().isSequencerTask()
                 ? new Sequencer(
                         context.scope(),
@@ -66,13 +90,10 @@ final class RunningTask {
                         context.getSettings(),
                         context.getStepIntervalMillis(),
                         timer,
-                        context.links()::announceMessage)
+                        this::announceStep)
                 : null;
         reporter = new ProgressReporter(
-                context.links(),
-                context.scope(),
-                context.getStepIntervalMillis(),
-                sequencer != null ? sequencer::onProgress : context.links()::sendToParent);
+                context.links(), context.scope(), context.getStepIntervalMillis(), this::reportProgress);
         stateMonitor = new StateMonitor(context.getSettings(), context.scope(), context.pages());
         rowBudget = RowBudget.getInitialRows(context.getSettings());
     }
@@ -82,15 +103,22 @@ final class RunningTask {
         context.links().sendToChildren(new TaskMessage.ProgressRequest());
         if (sequencer != null) {
             sequencer.start();
+            publisher.start();
         }
         onCatalog(catalog);
     }
 
     void onCatalog(Catalog catalog) {
         sink.onCatalog(catalog);
+        TaskId id = context.id();
+        if (standbySink != null && standbySink.isHolding() && catalog.isActive(id.dataflowId(), id.generation())) {
+            DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
+            takeOver(standbySink, Objects.requireNonNull(dataflow.generation()).recovery());
+        }
         runner.onCatalog(catalog);
         readers.onCatalog(catalog);
         if (sequencer != null) {
+            publisher.onCatalog(catalog);
             sequencer.onCatalog(catalog);
         }
         onProgress();
@@ -103,6 +131,7 @@ final class RunningTask {
             case CheckpointPart part -> checkpoints.onPart(sender, part);
             case TaskMessage.OutputCommitted _ -> checkpoints.onOutputCommitted(sender);
             case TaskMessage.Bundle bundle -> runner.onBundle(bundle);
+            case TaskMessage.ActiveSteps steps -> followSteps(steps);
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
             case TaskMessage.StepStart start -> {
@@ -144,7 +173,9 @@ final class RunningTask {
         metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
         metrics.put(TaskMetric.BUFFERED_BYTES, readers.getBufferedBytes());
         metrics.put(TaskMetric.SPILLED_BYTES, readers.getSpilledBytes());
-        metrics.put(TaskMetric.UNCOMMITTED_BYTES, sink.getUncommittedBytes());
+        metrics.put(
+                TaskMetric.UNCOMMITTED_BYTES,
+                sink.getUncommittedBytes() + (standbySink == null ? 0 : standbySink.getHeldBytes()));
         metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
         metrics.put(TaskMetric.STATE_LIMIT_BYTES, stateMonitor.measureLimitBytes());
         metrics.put(TaskMetric.RESERVED_BYTES, context.pages().getReservation().getReservedBytes());
@@ -154,13 +185,55 @@ final class RunningTask {
                 id.dataflowId(),
                 id.generation(),
                 id.index(),
-                sink.getCommittedPosition().timeNanos(),
+                getCommittedPosition().timeNanos(),
                 readers.sampleStatus(),
                 sink.getCommittedRowCounts(),
                 sink.listRecentErrors(),
                 metrics,
                 checkpoints.getLastComplete(),
-                stateMonitor.getDiagnostics());
+                stateMonitor.getDiagnostics(),
+                standbySink == null ? null : standbySink.sampleStatus());
+    }
+
+    private void followSteps(TaskMessage.ActiveSteps steps) {
+        if (standbySink != null && standbySink.isHolding()) {
+            context.links().sendToChildren(steps);
+            standbySink.onCommitted(steps.committed());
+            store.discardQueryStates(steps.checkpoint());
+            if (sequencer != null) {
+                sequencer.followSteps(steps);
+            }
+            onProgress();
+        }
+    }
+
+    private void takeOver(StandbySink held, Generation.Recovery recovery) {
+        store.discardQueryStates(recovery.checkpoint().position());
+        readers.inheritPositions(recovery);
+        held.takeOver(recovery);
+        if (sequencer != null) {
+            sequencer.takeOver(recovery);
+        }
+    }
+
+    private Position getCommittedPosition() {
+        return Position.max(
+                sink.getCommittedPosition(),
+                standbySink == null ? Position.BEGINNING : standbySink.getCommittedPosition());
+    }
+
+    private void announceStep(TaskMessage.StepStart start) {
+        context.links().announceMessage(start);
+        publisher.onStepStart(start);
+    }
+
+    private void reportProgress(TaskMessage.Progress combined) {
+        if (sequencer == null) {
+            context.links().sendToParent(combined);
+        } else {
+            publisher.onProgress(combined);
+            sequencer.onProgress(combined);
+        }
     }
 
     private void onProgress() {
@@ -169,7 +242,7 @@ final class RunningTask {
         reservedRowBytes = bufferedBytes;
         Position watermark = Position.atTime(readers.getWatermarkNanos());
         Position rowLimit = readers.findLimit(rowBudget);
-        if (!sink.isFull()) {
+        if (!output.isFull()) {
             creditedStep = runner.getFinishedStep();
         }
         TaskMessage.Progress progress = new TaskMessage.Progress(
@@ -178,7 +251,8 @@ final class RunningTask {
                 watermark.isAbove(rowLimit),
                 creditedStep,
                 runner.getFinishedStepBytes(),
-                readers.findFirstTimeNanos());
+                readers.findFirstTimeNanos(),
+                getCommittedPosition());
         reporter.onProgress(context.id().index(), progress);
         readers.tryFetch();
     }

@@ -63,7 +63,7 @@ public final class Task {
     /**
      * Opens the writers, <em>then</em> confirms the generation. If a successor is recorded after the confirmation, its
      * fence hits these writers. In the other order, a task that pauses between the two could open its writers after
-     * the fence, and commit beside its successor.
+     * the fence, and commit beside its successor. A standby does the same, so a takeover finds its writers open.
      */
     public void start(Catalog catalog) {
         TaskId id = context.id();
@@ -76,7 +76,7 @@ public final class Task {
                 CompletableFuture.allOf(outputWriter, stateWriter)
                         .thenCompose(_ -> context.host().readLatestCatalog()),
                 latest -> {
-                    if (!latest.isActive(id.dataflowId(), id.generation())) {
+                    if (!latest.hasCopy(id.dataflowId(), id.generation())) {
                         scope.close();
                         return;
                     }
@@ -96,7 +96,7 @@ public final class Task {
         postEvent(task -> task.onMessage(sender, message));
     }
 
-    /** Delivers a catalog in which this task's generation is still active. */
+    /** Delivers a catalog in which this task's generation is still active or a standby. */
     public void deliverCatalog(Catalog catalog) {
         postEvent(task -> task.onCatalog(catalog));
     }
@@ -107,8 +107,16 @@ public final class Task {
      */
     public void hold(
             long version, boolean includeReader, BiConsumer<Long, List<TaskStatus.PartitionStatus>> acknowledge) {
-        postEvent(task -> acknowledge.accept(
-                task.hold(version, includeReader), includeReader ? task.samplePartitions() : List.of()));
+        scope.execute(() -> {
+            if (running == null) {
+                // The active generation is held too, and must not wait while a standby reads its checkpoint.
+                deferredEvents.add(task -> task.hold(version, includeReader));
+                acknowledge.accept(Long.MIN_VALUE, List.of());
+            } else {
+                acknowledge.accept(
+                        running.hold(version, includeReader), includeReader ? running.samplePartitions() : List.of());
+            }
+        });
     }
 
     /** Makes the sequencer take its next checkpoint within the default interval, even if the table's is longer. */

@@ -8,6 +8,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.RowCounts;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
@@ -199,7 +200,7 @@ class TransactionalSinkTest {
     private void addLateRecord(int sourceOffset) {
         ByteWriter records = new ByteWriter();
         EncodedRecords.appendRecord(records, null, ByteSlice.ofUtf8("late record " + sourceOffset));
-        sink.addSideOutput(0, sourceOffset, new RecordChunk(latePartition, records.toSlice()));
+        sink.addSideOutput(new SourcePoint(0, sourceOffset, 0), new RecordChunk(latePartition, records.toSlice()));
     }
 
     private CompletableFuture<Void> flushStep(long endNanos) {

@@ -68,7 +68,8 @@ class SequencerTest {
     void ignoresALimitThatPrecedesTheLastAnnouncement() {
         startSequencer();
         reportLimit(10);
-        sequencer.onProgress(new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE));
+        sequencer.onProgress(
+                new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING));
         simulator.runFor(1000);
 
         assertStepEnds(10);
@@ -78,12 +79,13 @@ class SequencerTest {
     void startsAtMostThreeStepsBeyondTheCreditedOne() {
         startSequencer();
         for (int limit = 1; limit <= 5; limit++) {
-            sequencer.onProgress(
-                    new TaskMessage.Progress(steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE));
+            sequencer.onProgress(new TaskMessage.Progress(
+                    steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING));
         }
         assertStepEnds(1, 2, 3);
 
-        sequencer.onProgress(new TaskMessage.Progress(3, Position.atTime(6), true, 1, 0, Long.MAX_VALUE));
+        sequencer.onProgress(
+                new TaskMessage.Progress(3, Position.atTime(6), true, 1, 0, Long.MAX_VALUE, Position.BEGINNING));
         assertStepEnds(1, 2, 3, 6);
     }
 
@@ -190,11 +192,18 @@ class SequencerTest {
 
     private void reportLimit(long watermarkNanos) {
         sequencer.onProgress(new TaskMessage.Progress(
-                steps.size(), Position.atTime(watermarkNanos), false, steps.size(), 0, Long.MAX_VALUE));
+                steps.size(),
+                Position.atTime(watermarkNanos),
+                false,
+                steps.size(),
+                0,
+                Long.MAX_VALUE,
+                Position.BEGINNING));
     }
 
     private void reportBacklog(Position limit) {
-        sequencer.onProgress(new TaskMessage.Progress(steps.size(), limit, true, steps.size(), 0, Long.MAX_VALUE));
+        sequencer.onProgress(new TaskMessage.Progress(
+                steps.size(), limit, true, steps.size(), 0, Long.MAX_VALUE, Position.BEGINNING));
     }
 
     private void assertStepEnds(long... expectedNanos) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Starts, inspects and stops the cluster of one data directory. All of its state is in that directory. */
 public final class LocalCluster {
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
     /** How long started nodes run. */
     public enum Lifetime {

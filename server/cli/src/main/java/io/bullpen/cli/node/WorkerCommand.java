@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
         description = "Run a worker in the foreground. On SIGTERM it hands over its tasks, then exits.")
 public final class WorkerCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCommand.class);
-    private static final int DRAIN_TIMEOUT_SECONDS = 10;
+    private static final int DRAIN_TIMEOUT_SECONDS = 25;
 
     /** The heap of the libraries, the catalog and the plans. */
     private static final long PROCESS_BYTES = 48 << 20;

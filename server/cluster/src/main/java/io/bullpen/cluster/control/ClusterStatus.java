@@ -72,13 +72,27 @@ public record ClusterStatus(
     /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */
     public List<TaskStatus> listTasks(DataflowEntry dataflow) {
         Generation generation = dataflow.generation();
+        return generation == null ? List.of() : listTasks(dataflow, generation);
+    }
+
+    /** Returns the reports of the tasks of one copy of {@code dataflow}. */
+    public List<TaskStatus> listTasks(DataflowEntry dataflow, Generation copy) {
         return workers.stream()
                 .filter(worker -> worker.state() != State.FAILED)
                 .flatMap(worker -> worker.tasks().stream())
-                .filter(task -> task.dataflowId() == dataflow.id()
-                        && generation != null
-                        && task.generation() == generation.number())
+                .filter(task -> task.dataflowId() == dataflow.id() && task.generation() == copy.number())
                 .toList();
+    }
+
+    /** Returns the progress of the slowest tasks of {@code standby}, which is at its start until all of them report. */
+    public TaskStatus.StandbyStatus findStandbyStatus(DataflowEntry dataflow, Generation standby) {
+        List<TaskStatus> tasks = listTasks(dataflow, standby);
+        return tasks.stream()
+                .flatMap(task -> Stream.ofNullable(task.standby()))
+                .reduce(TaskStatus.StandbyStatus::combine)
+                .filter(_ -> tasks.size() == standby.tasks().size())
+                .orElseGet(() -> new TaskStatus.StandbyStatus(
+                        standby.recovery().checkpoint().position(), Long.MAX_VALUE));
     }
 
     /** Returns true if {@code dataflow} has tasks, and all of them report. */
@@ -99,15 +113,33 @@ public record ClusterStatus(
                 : Long.MIN_VALUE;
     }
 
-    /** Returns the time and the replay points of the last checkpoint that is known to be complete. */
+    /**
+     * Returns a complete checkpoint that all standbys have passed too. Neither they nor a recovery need the parts of the
+     * catalog below it. A transaction that removes such parts must take {@code dataflow} from the catalog that it follows.
+     */
     public ReplayMark findCheckpoint(DataflowEntry dataflow) {
-        Checkpoint restored = dataflow.proposeGeneration().recovery().checkpoint();
+        ReplayMark latest = findLatestCheckpoint(dataflow);
+        return dataflow.listCopies().stream()
+                .filter(copy -> !copy.active()
+                        && findStandbyStatus(dataflow, copy).computed().timeNanos() < latest.timeNanos())
+                .findFirst()
+                .map(oldest -> toMark(dataflow, oldest.recovery().checkpoint()))
+                .orElse(latest);
+    }
+
+    /** Returns the time and the replay points of the last checkpoint that is known to be complete. */
+    public ReplayMark findLatestCheckpoint(DataflowEntry dataflow) {
+
         return listTasks(dataflow).stream()
                 .flatMap(task -> Stream.ofNullable(task.lastCheckpoint()))
                 .map(last -> new ReplayMark(dataflow.id(), last.timeNanos(), last.replayPoints()))
                 .findFirst()
-                .orElseGet(
-                        () -> new ReplayMark(dataflow.id(), restored.position().timeNanos(), restored.replayPoints()));
+                .orElseGet(() ->
+                        toMark(dataflow, dataflow.proposeGeneration().recovery().checkpoint()));
+    }
+
+    private static ReplayMark toMark(DataflowEntry dataflow, Checkpoint checkpoint) {
+        return new ReplayMark(dataflow.id(), checkpoint.position().timeNanos(), checkpoint.replayPoints());
     }
 
     /** Returns the part of {@link #findCheckpoint(DataflowEntry)} in stream {@code table}. */

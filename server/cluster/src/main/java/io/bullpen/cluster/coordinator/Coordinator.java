@@ -84,7 +84,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     public void start() {
         environment.startTransport(
                 message -> scope.execute(() -> onMessage(message)),
-                address -> scope.execute(() -> lease.onLinkFailure(address)));
+                address -> scope.execute(() -> onLinkFailure(address)));
         scope.execute(() -> {
             scope.addCloseAction(() -> Optional.ofNullable(term).ifPresent(Scope::close));
             createTopics();
@@ -154,6 +154,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         } else if (current != null) {
             current.onMessage(message);
         }
+    }
+
+    private void onLinkFailure(String address) {
+        lease.onLinkFailure(address);
+        Optional.ofNullable(leader).ifPresent(current -> current.onLinkFailure(address));
     }
 
     /** An idle leader writes nothing, so only the catalog tells it about its successor. */

@@ -65,13 +65,16 @@ final class HoldProtocol {
             // During a replay the sequencer is behind output that is already committed.
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(dataflowId));
             earliestCutNanos = Math.max(earliestCutNanos, dataflow.computeEarliestCutNanos());
-            int heldCount = includeReaders
-                    ? generation.tasks().size()
-                    : Math.min(1, generation.tasks().size());
-            for (int index = 0; index < heldCount; index++) {
-                awaitedAddresses.put(
-                        new TaskId(dataflowId, generation.number(), index),
-                        generation.tasks().get(index).address());
+            // A standby's steps follow those of the active generation, but its readers do not.
+            for (Generation copy : includeReaders ? generation.listCopies() : List.of(generation)) {
+                int heldCount = includeReaders
+                        ? copy.tasks().size()
+                        : Math.min(1, copy.tasks().size());
+                for (int index = 0; index < heldCount; index++) {
+                    awaitedAddresses.put(
+                            new TaskId(dataflowId, copy.number(), index),
+                            copy.tasks().get(index).address());
+                }
             }
         });
     }

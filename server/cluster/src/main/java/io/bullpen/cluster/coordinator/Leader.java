@@ -97,6 +97,10 @@ final class Leader {
         }
     }
 
+    void onLinkFailure(String address) {
+        membership.onLinkFailure(address);
+    }
+
     CompletableFuture<Catalog> updateCatalog(ClusterControl.Hold hold, ClusterControl.Update update) {
         CompletableFuture<Catalog> result = createResult();
         updates.addUpdate(hold, update, result);

@@ -81,7 +81,7 @@ public final class DataflowMerger {
                 if (merge.isPending()) {
                     return resolveMerge(primary, merge);
                 }
-                if (control.getStatus().findCheckpoint(primary).timeNanos() > merge.timeNanos()) {
+                if (isObsolete(merge, primary)) {
                     return removeMerge(primary, merge);
                 }
             }
@@ -224,7 +224,15 @@ public final class DataflowMerger {
     }
 
     private CompletableFuture<Catalog> removeMerge(DataflowEntry primary, Merge merge) {
-        return control.recordChanges(
-                _ -> List.of(new DataflowChange.RemoveMerge(merge.sourceId()).forDataflow(primary.id())));
+        return control.recordChanges(catalog -> {
+            DataflowEntry latest = catalog.dataflows().get(primary.id());
+            return latest != null && isObsolete(merge, latest)
+                    ? List.of(new DataflowChange.RemoveMerge(merge.sourceId()).forDataflow(primary.id()))
+                    : List.of();
+        });
+    }
+
+    private boolean isObsolete(Merge merge, DataflowEntry primary) {
+        return control.getStatus().findCheckpoint(primary).timeNanos() > merge.timeNanos();
     }
 }

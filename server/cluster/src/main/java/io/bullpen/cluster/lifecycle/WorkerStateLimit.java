@@ -21,6 +21,10 @@ final class WorkerStateLimit {
         double threadLimitBytes = 0;
         Map<Integer, Long> bytesByQuery = new TreeMap<>();
         for (TaskStatus task : worker.tasks()) {
+            // A standby that does not fit its workers fails, and suspends no query.
+            if (task.standby() != null) {
+                continue;
+            }
             stateBytes += task.metrics().getOrDefault(TaskMetric.STATE_BYTES, 0L);
             threadLimitBytes = (double) task.metrics().getOrDefault(TaskMetric.STATE_LIMIT_BYTES, Long.MAX_VALUE);
             task.diagnostics().largestStateShares().forEach((id, bytes) -> bytesByQuery.merge(id, bytes, Long::sum));

@@ -9,16 +9,19 @@ import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SlotChanges;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.Position;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,13 +29,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes each dataflow through its generation changes: a transaction proposes the generation, a {@link
- * GenerationPreparer} fences its predecessor, and a second transaction activates it.
+ * GenerationPreparer} fences its predecessor, and a second transaction activates it. A takeover does the same for a
+ * standby, whose tasks already run.
  *
  * <p>Dataflows change independently, and other transactions go on during a preparation. That is needed for progress: the
  * open transaction of one failed dataflow blocks the position topic, and so every preparation, until it is fenced.
  */
 public final class GenerationManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(GenerationManager.class);
+
+    /** The time in which a standby must report that it has passed the last checkpoint of the fenced generation. */
+    private static final int TAKEOVER_TIMEOUT_MILLIS = 1500;
 
     private final Scope term;
     private final Membership membership;
@@ -69,7 +76,10 @@ public final class GenerationManager {
         List<CatalogChange> changes = new ArrayList<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             ManagedDataflow managed = getDataflow(dataflow.id());
-            changes.addAll(managed.pollChanges(catalog, dataflow, status));
+            // A dataflow avoids the threads that earlier ones receive in this transaction.
+            Supplier<SlotAllocator> allocator = () -> new SlotAllocator(
+                    changes.isEmpty() ? catalog : catalog.apply(changes), dataflow, membership.listUsableSlots());
+            changes.addAll(managed.pollChanges(catalog, dataflow, status, allocator));
             // A removal replaces stream entries and takes IDs, so the next one needs the resulting catalog.
             if (managed.removed) {
                 break;
@@ -117,12 +127,15 @@ public final class GenerationManager {
         final List<Removal> removals = new ArrayList<>();
         final RestartBackoff backoff = new RestartBackoff();
         boolean removed;
-        private final RestartPolicy policy = new RestartPolicy(term, membership, sender, backoff);
+        private final RestartPolicy policy = new RestartPolicy(term, membership, backoff);
+        private StandbyPolicy standbys = new StandbyPolicy(term, membership, preparer, sender);
         private List<NodeMessage.GenerationFailure> queryFailures = List.of();
         private int preparedNumber;
+        private long preparedMillis;
         private GenerationPreparer.@Nullable Preparation preparation;
 
-        List<CatalogChange> pollChanges(Catalog catalog, DataflowEntry dataflow, ClusterStatus status) {
+        List<CatalogChange> pollChanges(
+                Catalog catalog, DataflowEntry dataflow, ClusterStatus status, Supplier<SlotAllocator> allocator) {
             for (Removal removal : List.copyOf(removals)) {
                 if (!removal.condition().test(catalog)) {
                     removals.remove(removal);
@@ -131,7 +144,7 @@ public final class GenerationManager {
             }
             Generation generation = dataflow.generation();
             if (generation != null && !generation.active()) {
-                return pollActivation(catalog, dataflow, generation);
+                return pollActivation(catalog, dataflow, generation, status, allocator);
             }
             if (!removals.isEmpty()) {
                 return proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
@@ -141,9 +154,41 @@ public final class GenerationManager {
                         ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED)
                         : List.of();
             }
-            return policy.inspectGeneration(dataflow, generation, status)
-                    .map(restart -> proposeGeneration(dataflow, restart))
-                    .orElse(List.of());
+            return generation.tasks().stream().anyMatch(membership::isAwaited)
+                    ? List.of()
+                    : inspectCopies(catalog, dataflow, generation, status, allocator);
+        }
+
+        private List<CatalogChange> inspectCopies(
+                Catalog catalog,
+                DataflowEntry dataflow,
+                Generation active,
+                ClusterStatus status,
+                Supplier<SlotAllocator> allocator) {
+            queryFailures = List.of();
+            if (active.tasks().isEmpty()) {
+                return backoff.allowsStart(term.getElapsedMillis())
+                                && membership.isSettled()
+                                && allocator.get().getTaskCount() > 0
+                        ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED)
+                        : List.of();
+            }
+            Optional<DataflowChange> failover = standbys.pollFailover(catalog, dataflow, active, status);
+            if (failover.isPresent()) {
+                return List.of(failover.get().forDataflow(dataflow.id()));
+            }
+            Optional<RestartPolicy.Restart> restart = policy.inspectGeneration(dataflow, active);
+            if (restart.isPresent()) {
+                return proposeGeneration(dataflow, restart.get());
+            }
+            if (backoff.getFailureCount() > 0 && status.isRunning(dataflow)) {
+                boolean checkpointed =
+                        status.listTasks(dataflow).stream().anyMatch(task -> task.lastCheckpoint() != null);
+                backoff.onRunning(checkpointed, term.getElapsedMillis());
+            }
+            return standbys.pollPlacement(catalog, dataflow, active, status, allocator.get()).stream()
+                    .map(change -> change.forDataflow(dataflow.id()))
+                    .toList();
         }
 
         private List<CatalogChange> proposeGeneration(DataflowEntry dataflow, RestartPolicy.Restart restart) {
@@ -152,13 +197,20 @@ public final class GenerationManager {
         }
 
         /** A new leader that finds an inactive generation prepares it again. */
-        private List<CatalogChange> pollActivation(Catalog catalog, DataflowEntry dataflow, Generation generation) {
+        private List<CatalogChange> pollActivation(
+                Catalog catalog,
+                DataflowEntry dataflow,
+                Generation generation,
+                ClusterStatus status,
+                Supplier<SlotAllocator> allocator) {
             if (preparedNumber != generation.number()) {
+                standbys = new StandbyPolicy(term, membership, preparer, sender);
                 preparedNumber = generation.number();
                 preparation = null;
                 term.whenDone(preparer.prepareGeneration(catalog, dataflow, queryFailures), result -> {
                     if (preparedNumber == generation.number()) {
                         preparation = result;
+                        preparedMillis = term.getElapsedMillis();
                         preparationListener.run();
                     }
                 });
@@ -173,14 +225,43 @@ public final class GenerationManager {
                         new Generation(generation.number(), true, List.of(), prepared.recovery()));
                 return SideOutputOwnership.listRemoval(catalog, stopped, catalog.nextId());
             }
-            return generation.tasks().stream().anyMatch(membership::isAwaited)
+            Generation successor = generation.standbys().isEmpty()
+                    ? generation
+                    : generation.standbys().getFirst();
+            if (successor.tasks().stream().anyMatch(membership::isAwaited)) {
+                return List.of();
+            }
+            return generation.standbys().isEmpty()
+                    ? activateGeneration(catalog, dataflow, prepared, allocator.get())
+                    : completeTakeover(dataflow, successor, prepared, status);
+        }
+
+        /**
+         * The catalog, the source and the archive are kept from the last checkpoint on, so a standby that has not passed it
+         * is replaced by a restart from there.
+         */
+        private List<CatalogChange> completeTakeover(
+                DataflowEntry dataflow,
+                Generation standby,
+                GenerationPreparer.Preparation prepared,
+                ClusterStatus status) {
+            boolean viable = prepared.error() == null && !membership.hasFailed(dataflow.id(), standby);
+            Position computed = status.findStandbyStatus(dataflow, standby).computed();
+            if (viable && !prepared.recovery().checkpoint().position().isAbove(computed)) {
+                LOGGER.info("Activating standby {} of dataflow {}", standby.number(), dataflow.id());
+                return List.of(new DataflowChange.CompleteTakeover(prepared.recovery()).forDataflow(dataflow.id()));
+            }
+            return viable && term.getElapsedMillis() < preparedMillis + TAKEOVER_TIMEOUT_MILLIS
                     ? List.of()
-                    : activateGeneration(catalog, dataflow, prepared);
+                    : proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
         }
 
         /** During a backoff the generation has no tasks, so the failed writers are fenced and statements need no hold. */
         private List<CatalogChange> activateGeneration(
-                Catalog catalog, DataflowEntry dataflow, GenerationPreparer.Preparation prepared) {
+                Catalog catalog,
+                DataflowEntry dataflow,
+                GenerationPreparer.Preparation prepared,
+                SlotAllocator allocator) {
             List<CatalogChange> changes =
                     new ArrayList<>(prepared.queryChanges().apply(catalog));
             if (!changes.isEmpty()) {
@@ -189,7 +270,7 @@ public final class GenerationManager {
             boolean runs = dataflow.error() == null
                     && prepared.error() == null
                     && backoff.allowsStart(term.getElapsedMillis());
-            List<Generation.TaskSlot> tasks = runs ? membership.listUsableSlots() : List.of();
+            List<Generation.TaskSlot> tasks = runs ? allocator.chooseRestartSlots() : List.of();
             if (!tasks.isEmpty()) {
                 backoff.onStart(term.getElapsedMillis());
             }

@@ -2,6 +2,7 @@ package io.bullpen.cluster.membership;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.protocol.NodeMessage;
@@ -19,6 +20,9 @@ interface GenerationPreparer {
      */
     CompletableFuture<Preparation> prepareGeneration(
             Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures);
+
+    /** Reads the last checkpoint of the active generation of {@code dataflow}, from which a standby starts. */
+    CompletableFuture<Checkpoint> readCheckpoint(DataflowEntry dataflow);
 
     /** Deletes what the preparations of a removed dataflow have created. */
     CompletableFuture<Void> deleteStorage(int dataflowId);

@@ -45,6 +45,11 @@ public final class Membership {
         /** When the worker last had the latest catalog, or a newer one than before. */
         long catalogProgressMillis;
 
+        /** True if the leader's own link to the worker has failed since the last heartbeat. */
+        boolean unreachable;
+        /** True if the log has stopped answering the worker, but not the leader. */
+        boolean disconnected;
+
         int failureCount;
         long excludedUntilMillis = Long.MIN_VALUE;
 
@@ -74,6 +79,8 @@ public final class Membership {
         }
         member.heartbeat = heartbeat;
         member.heartbeatMillis = nowMillis;
+        member.unreachable = false;
+        member.disconnected = leaderConnectedToLog && !heartbeat.connectedToLog() && !heartbeat.throttled();
         member.deadlineMillis = nowMillis + computeTimeoutMillis();
         for (NodeMessage.GenerationFailure failure : heartbeat.failures()) {
             streamUnreachable(failure)
@@ -82,15 +89,27 @@ public final class Membership {
         }
     }
 
+    public void onLinkFailure(String address) {
+        members.values()
+                .forEach(member -> member.unreachable |=
+                        member.heartbeat.worker().address().equals(address));
+    }
+
     /** Returns the time in which a worker that a peer reports unreachable must send a heartbeat. */
     int getConfirmationMillis() {
-        return NodeEnvironment.computeHeartbeatIntervalMillis(members.size()) * 5 / 2;
+        return computeSilenceMillis(members.size());
+    }
+
+    /** Returns the time after which two heartbeats in a row are missing. */
+    private static int computeSilenceMillis(int workerCount) {
+        return NodeEnvironment.computeHeartbeatIntervalMillis(workerCount) * 5 / 2;
     }
 
     /** Extends every deadline by a time in which this coordinator itself did not run. */
     public void discountPause(long pauseMillis) {
         for (Member member : members.values()) {
             member.deadlineMillis += pauseMillis;
+            member.heartbeatMillis = Math.min(member.heartbeatMillis + pauseMillis, clock.getElapsedMillis());
             member.catalogProgressMillis += pauseMillis;
         }
     }
@@ -124,6 +143,32 @@ public final class Membership {
         return member == null
                 || member.heartbeat.worker().incarnation() != slot.incarnation()
                 || getState(member) == ClusterStatus.State.FAILED;
+    }
+
+    /** Returns true if a worker of {@code copy} is lost, or reports that its tasks have stopped. */
+    boolean hasFailed(int dataflowId, Generation copy) {
+        return copy.tasks().stream().anyMatch(this::isLost)
+                || !findFailures(dataflowId, copy.number()).isEmpty();
+    }
+
+    boolean isDraining(Generation.TaskSlot slot) {
+        Member member = members.get(slot.workerId());
+        return member != null && member.heartbeat.draining();
+    }
+
+    /**
+     * Returns true if the worker of {@code slot} may have failed. That is enough for a takeover, which costs little if the
+     * worker is healthy.
+     *
+     * @param assignedWorkerCount determines the interval of the heartbeats
+     */
+    boolean isSuspected(Generation.TaskSlot slot, int assignedWorkerCount) {
+        Member member = members.get(slot.workerId());
+        return member == null
+                || isLost(slot)
+                || member.unreachable
+                || member.disconnected
+                || clock.getElapsedMillis() - member.heartbeatMillis > computeSilenceMillis(assignedWorkerCount);
     }
 
     /** Returns the failures that workers report for a generation, by worker ID. */

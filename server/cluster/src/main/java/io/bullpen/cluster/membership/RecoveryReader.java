@@ -1,6 +1,7 @@
 package io.bullpen.cluster.membership;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
@@ -34,6 +35,12 @@ public record RecoveryReader(LogService log, Namespace namespace) implements Gen
                         .prepareChanges(catalog, dataflow.id(), recovery, failures)
                         .thenApply(queryChanges -> new Preparation(recovery, null, queryChanges)))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
+    }
+
+    @Override
+    public CompletableFuture<Checkpoint> readCheckpoint(DataflowEntry dataflow) {
+        return PositionLog.readRecovery(log, namespace, dataflow.id(), dataflow.proposeGeneration(), List.of())
+                .thenApply(Generation.Recovery::checkpoint);
     }
 
     @Override

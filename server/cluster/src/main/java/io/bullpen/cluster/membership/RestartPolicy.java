@@ -2,22 +2,17 @@ package io.bullpen.cluster.membership;
 
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
-import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when one dataflow needs a new generation: its tasks have failed, or the usable workers have changed. */
+/** Decides when a dataflow starts, and when one of its generations has failed and why. */
 final class RestartPolicy {
     private static final Logger LOGGER = LoggerFactory.getLogger(RestartPolicy.class);
 
@@ -27,22 +22,15 @@ final class RestartPolicy {
     /** It waits up to this long while more queries are being created. */
     private static final int MAX_START_DELAY_MILLIS = 30_000;
 
-    /** The longest wait for a checkpoint before tasks are added. It exceeds the default checkpoint interval. */
-    private static final int CHECKPOINT_WAIT_MILLIS = 8000;
-
     /** Beyond this many failures in a row, excluding workers has not helped, and only restarts the other dataflows. */
     private static final int MAX_ATTRIBUTED_FAILURES = 4;
 
     private final Scheduler clock;
     private final Membership membership;
-    private final BiConsumer<String, NodeMessage> sender;
+
     private final RestartBackoff backoff;
     private final SampledValue queryCount = new SampledValue();
     private final SampledValue failedGeneration = new SampledValue();
-    private @Nullable CheckpointWait checkpointWait;
-
-    /** The dataflow gets more tasks when it has a checkpoint after {@code checkpointNanos}. */
-    private record CheckpointWait(long checkpointNanos, long deadlineMillis) {}
 
     /**
      * The reason for a new generation.
@@ -54,12 +42,10 @@ final class RestartPolicy {
         static final Restart UNCHANGED = new Restart(null, List.of());
     }
 
-    /** {@code sender} takes the address of a worker and a message. */
-    RestartPolicy(
-            Scheduler clock, Membership membership, BiConsumer<String, NodeMessage> sender, RestartBackoff backoff) {
+    RestartPolicy(Scheduler clock, Membership membership, RestartBackoff backoff) {
         this.clock = clock;
         this.membership = membership;
-        this.sender = sender;
+
         this.backoff = backoff;
     }
 
@@ -69,18 +55,17 @@ final class RestartPolicy {
         return ageMillis > (creatingQueries ? MAX_START_DELAY_MILLIS : START_DELAY_MILLIS) && membership.isSettled();
     }
 
-    /** Inspects the active {@code generation}. The caller must replace it if there is a result, which counts its failure. */
-    Optional<Restart> inspectGeneration(DataflowEntry dataflow, Generation generation, ClusterStatus status) {
-        if (generation.tasks().stream().anyMatch(membership::isAwaited)) {
-            return Optional.empty();
-        }
+    /** Inspects a running {@code generation}. The caller must replace it if there is a result, which counts its failure. */
+    Optional<Restart> inspectGeneration(DataflowEntry dataflow, Generation generation) {
+
         List<String> lostWorkers = generation.tasks().stream()
                 .filter(membership::isLost)
                 .map(Generation.TaskSlot::workerId)
                 .distinct()
                 .toList();
         if (!lostWorkers.isEmpty()) {
-            LOGGER.warn("Restarting dataflow {}; lost workers: {}", dataflow.id(), lostWorkers);
+            LOGGER.warn(
+                    "Generation {} of dataflow {} lost workers: {}", generation.number(), dataflow.id(), lostWorkers);
             lostWorkers.forEach(membership::countFailure);
             backoff.onFailure("worker %s exited or stopped answering".formatted(lostWorkers.getFirst()));
             return Optional.of(Restart.UNCHANGED);
@@ -94,11 +79,7 @@ final class RestartPolicy {
                     ? Optional.of(attributeFailures(dataflow, failures))
                     : Optional.empty();
         }
-        if (backoff.getFailureCount() > 0 && status.isRunning(dataflow)) {
-            boolean checkpointed = status.listTasks(dataflow).stream().anyMatch(task -> task.lastCheckpoint() != null);
-            backoff.onRunning(checkpointed, clock.getElapsedMillis());
-        }
-        return isRescaleDue(dataflow, generation, status) ? Optional.of(Restart.UNCHANGED) : Optional.empty();
+        return Optional.empty();
     }
 
     private Restart attributeFailures(
@@ -134,37 +115,5 @@ final class RestartPolicy {
         } else if (backoff.getFailureCount() <= MAX_ATTRIBUTED_FAILURES) {
             membership.countFailure(workerId);
         }
-    }
-
-    private boolean isRescaleDue(DataflowEntry dataflow, Generation generation, ClusterStatus status) {
-        if (generation.tasks().isEmpty() && !backoff.allowsStart(clock.getElapsedMillis())) {
-            return false;
-        }
-        Set<Generation.TaskSlot> expected =
-                new HashSet<>(dataflow.error() == null ? membership.listUsableSlots() : List.of());
-        boolean keepsAll = expected.containsAll(generation.tasks());
-        if (!membership.isSettled()
-                || (keepsAll && expected.size() == generation.tasks().size())) {
-            checkpointWait = null;
-            return false;
-        }
-        boolean onlyAdds = !generation.tasks().isEmpty() && keepsAll;
-        return !onlyAdds || !isAwaitingCheckpoint(dataflow, generation, status);
-    }
-
-    /** Output stalls while a new generation replays from the last checkpoint, which is least right after one. */
-    private boolean isAwaitingCheckpoint(DataflowEntry dataflow, Generation generation, ClusterStatus status) {
-        long checkpointNanos = status.findCheckpoint(dataflow).timeNanos();
-        CheckpointWait wait = checkpointWait;
-        if (wait == null) {
-            wait = new CheckpointWait(checkpointNanos, clock.getElapsedMillis() + CHECKPOINT_WAIT_MILLIS);
-            checkpointWait = wait;
-            sender.accept(
-                    generation.tasks().getFirst().address(),
-                    new NodeMessage.CheckpointRequest(new TaskId(dataflow.id(), generation.number(), 0)));
-        }
-        return checkpointNanos == wait.checkpointNanos()
-                && status.findCommittedNanos(dataflow) > checkpointNanos
-                && clock.getElapsedMillis() < wait.deadlineMillis();
     }
 }

@@ -42,7 +42,7 @@ public sealed interface NodeMessage {
             TaskId task, long catalogVersion, long earliestCutNanos, List<TaskStatus.PartitionStatus> partitions)
             implements NodeMessage {}
 
-    /** Asks the sequencer in {@code task} for a checkpoint, from which a planned generation will start. */
+    /** Asks the sequencer in {@code task} for a checkpoint, from which a standby or a planned generation will start. */
     record CheckpointRequest(TaskId task) implements NodeMessage {}
 
     /** Carries a sample of one task's source rows to the leader. */
@@ -54,7 +54,7 @@ public sealed interface NodeMessage {
     /** Answers a {@link ProfileRequest}. */
     record ProfileReply(long requestId, Map<String, OperatorProfile> profilesByNodeId) implements NodeMessage {}
 
-    /** Opens a standby's link to the leader, so that the transport reports the leader's exit. It has no reply. */
+    /** Opens a link, so that the transport reports the receiver's exit. It has no reply. */
     record Ping() implements NodeMessage {}
 
     /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */

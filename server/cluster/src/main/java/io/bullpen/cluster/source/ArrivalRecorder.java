@@ -47,7 +47,8 @@ public final class ArrivalRecorder {
             Catalog catalog = control.getCatalog();
             updatesByTable.values().removeIf(CompletableFuture::isDone);
             catalog.dataflows().values().stream()
-                    .flatMap(dataflow -> control.getStatus().listTasks(dataflow).stream())
+                    .flatMap(dataflow -> dataflow.listCopies().stream()
+                            .flatMap(copy -> control.getStatus().listTasks(dataflow, copy).stream()))
                     .flatMap(task -> task.partitions().stream())
                     .filter(reader -> isWaiting(catalog, reader))
                     .map(reader -> catalog.getStream(reader.table()).table())

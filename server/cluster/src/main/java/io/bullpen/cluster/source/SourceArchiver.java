@@ -118,7 +118,7 @@ public final class SourceArchiver {
             if (writer == null && partitionsByInput.stream().allMatch(List::isEmpty)) {
                 return openIfPresent();
             }
-            ReplayMark checkpoint = status.findCheckpoint(dataflow);
+            ReplayMark checkpoint = status.findLatestCheckpoint(dataflow);
             return openWriter().thenCompose(archive -> {
                 CompletableFuture<Boolean> hasBacklog =
                         archive.deleteBlocksBelow(checkpoint).thenApply(_ -> false);

@@ -37,7 +37,8 @@ final class WaitingPartitions {
         String table = stream.table().name();
         List<TaskStatus.PartitionStatus> partitions = status.listPartitions(dataflow, table);
         if (lastSample.isEmpty() || (retentionMillis >= 0 && nowMillis - sampledMillis >= retentionMillis / 3)) {
-            sampleLag(partitions, status.findCheckpoint(dataflow, table), nowMillis);
+            sampleLag(
+                    partitions, dataflow.getInput(table).selectMark(status.findLatestCheckpoint(dataflow)), nowMillis);
         }
         SortedSet<Integer> waiting = new TreeSet<>(laggingPartitions);
         for (TaskStatus.PartitionStatus partition : partitions) {

@@ -28,13 +28,13 @@ import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.statistics.SampleReport;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -55,7 +55,9 @@ public final class Worker implements AutoCloseable {
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
 
-    private final Map<Integer, NodeMessage.GenerationFailure> failuresByDataflow = new TreeMap<>();
+    /** The key is the first task of the failed generation. */
+    private final Map<TaskId, NodeMessage.GenerationFailure> failures = new LinkedHashMap<>();
+
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean draining;
@@ -108,42 +110,47 @@ public final class Worker implements AutoCloseable {
     }
 
     private void onCatalog(Catalog catalog) {
-        assignedWorkerCount = countAssignedWorkers(catalog);
+        assignedWorkerCount = catalog.countAssignedWorkers();
         for (Map.Entry<TaskId, Task> entry : List.copyOf(tasks.entrySet())) {
-            if (catalog.isActive(entry.getKey().dataflowId(), entry.getKey().generation())) {
+            if (catalog.hasCopy(entry.getKey().dataflowId(), entry.getKey().generation())) {
                 entry.getValue().deliverCatalog(catalog);
             } else {
                 entry.getValue().stop();
                 tasks.remove(entry.getKey());
             }
         }
-        failuresByDataflow.values().removeIf(failure -> !catalog.isActive(failure.dataflowId(), failure.generation()));
-        catalog.dataflows().values().forEach(dataflow -> startAssignedTasks(dataflow, catalog));
+        failures.values().removeIf(failure -> !catalog.hasCopy(failure.dataflowId(), failure.generation()));
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            dataflow.listCopies().forEach(copy -> startAssignedTasks(dataflow, copy, catalog));
+        }
         if (tasks.keySet().stream()
                 .anyMatch(task -> task.index() == 0
                         && catalog.listMerges(task.dataflowId()).stream().anyMatch(Merge::isPending))) {
             holdExpiry.watchVersion(catalog.version());
         }
+        catalogLog.setFrequentFetches(tasks.keySet().stream()
+                .map(task -> Objects.requireNonNull(catalog.dataflows().get(task.dataflowId())))
+                .anyMatch(dataflow -> dataflow.listCopies().size() > 1));
         List<NodeMessage.HoldRequest> holds = List.copyOf(deferredHolds);
         deferredHolds.clear();
         holds.forEach(this::onHoldRequest);
         checkDrained();
     }
 
-    private void startAssignedTasks(DataflowEntry dataflow, Catalog catalog) {
-        Generation generation = dataflow.generation();
-        if (generation == null || !generation.active()) {
-            return;
-        }
+    private void startAssignedTasks(DataflowEntry dataflow, Generation generation, Catalog catalog) {
         for (int index = 0; index < generation.tasks().size(); index++) {
             Generation.TaskSlot slot = generation.tasks().get(index);
             TaskId id = new TaskId(dataflow.id(), generation.number(), index);
             if (slot.workerId().equals(identity.id())
                     && slot.incarnation() == identity.incarnation()
                     && !tasks.containsKey(id)) {
-                LOGGER.info("Starting {}", id);
+                LOGGER.info("Starting {}{}", id, generation.active() ? "" : ", a standby");
                 PriorityScheduler thread = taskThreads.get(slot.threadIndex());
-                Task task = new Task(id, dataflow, host, dataflow.primary() ? thread : thread.getBackground());
+                Task task = new Task(
+                        id,
+                        dataflow.withGeneration(generation),
+                        host,
+                        dataflow.primary() ? thread : thread.getBackground());
                 tasks.put(id, task);
                 task.start(catalog);
             }
@@ -223,21 +230,11 @@ public final class Worker implements AutoCloseable {
         if (!tasks.containsKey(task)) {
             return;
         }
-        boolean first = !failuresByDataflow.containsKey(task.dataflowId());
-        failuresByDataflow.merge(task.dataflowId(), failure, NodeMessage.GenerationFailure::combine);
+        boolean first = !failures.containsKey(task.withIndex(0));
+        failures.merge(task.withIndex(0), failure, NodeMessage.GenerationFailure::combine);
         if (first) {
             sendHeartbeat();
         }
-    }
-
-    private static int countAssignedWorkers(Catalog catalog) {
-        return (int) catalog.dataflows().values().stream()
-                .map(DataflowEntry::generation)
-                .filter(Objects::nonNull)
-                .flatMap(generation -> generation.tasks().stream())
-                .map(Generation.TaskSlot::workerId)
-                .distinct()
-                .count();
     }
 
     private void scheduleHeartbeat() {
@@ -264,7 +261,7 @@ public final class Worker implements AutoCloseable {
                             catalogLog.isThrottled(),
                             draining,
                             statuses,
-                            List.copyOf(failuresByDataflow.values())));
+                            List.copyOf(failures.values())));
         }
     }
 

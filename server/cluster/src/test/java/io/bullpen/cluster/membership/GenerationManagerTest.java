@@ -3,6 +3,7 @@ package io.bullpen.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -149,6 +150,12 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
         preparedIds.add(dataflow.id());
         return positionsReadable.thenApply(
                 _ -> new Preparation(dataflow.generation().recovery(), null, _ -> List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Checkpoint> readCheckpoint(DataflowEntry dataflow) {
+        return CompletableFuture.completedFuture(
+                dataflow.generation().recovery().checkpoint());
     }
 
     @Override

@@ -235,7 +235,7 @@ final class QuerySuccession {
     private long findCheckpointNanos(QueryEntry entry) {
         return context.control()
                 .getStatus()
-                .findCheckpoint(CatalogLookup.getDataflow(context.catalog(), entry))
+                .findLatestCheckpoint(CatalogLookup.getDataflow(context.catalog(), entry))
                 .timeNanos();
     }
 

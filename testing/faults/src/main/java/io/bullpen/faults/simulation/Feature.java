@@ -1,11 +1,13 @@
 package io.bullpen.faults.simulation;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.simulation.SimulatedLog;
+import java.util.stream.Stream;
 
 /** Behavior that a scenario reaches only in some seeds, recognized by a version of its catalog. */
 public enum Feature {
@@ -23,6 +25,8 @@ public enum Feature {
     INDEXED_RECOVERY,
     EXPIRED_SOURCE,
     RESUMPTION_AFTER_FAILURE,
+    TAKEOVER,
+    RESCALING_TAKEOVER,
     TRUNCATED_CATALOG;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
@@ -75,6 +79,11 @@ public enum Feature {
                                 .filter(failure ->
                                         failure.lastVersionId() < entry.query().id())
                                 .isPresent());
+            case TAKEOVER -> streamTakeovers(catalog).findAny().isPresent();
+            case RESCALING_TAKEOVER ->
+                streamTakeovers(catalog)
+                        .anyMatch(proposed -> proposed.tasks().size()
+                                != proposed.standbys().getFirst().tasks().size());
             case EXPIRED_SOURCE ->
                 catalog.dataflows().values().stream()
                         .flatMap(dataflow ->
@@ -89,6 +98,13 @@ public enum Feature {
                                 .start()
                         > 0;
         };
+    }
+
+    private static Stream<Generation> streamTakeovers(Catalog catalog) {
+        return catalog.dataflows().values().stream()
+                .flatMap(dataflow -> Stream.ofNullable(dataflow.generation()))
+                .filter(generation ->
+                        !generation.active() && !generation.standbys().isEmpty());
     }
 
     /** The scenario's statements advance all partitions, and an added partition joins at offset 0. */

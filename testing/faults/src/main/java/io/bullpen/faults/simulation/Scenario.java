@@ -43,9 +43,11 @@ public final class Scenario {
     private final SimulatedFeed feed;
     private final SimulatedClient client;
     private final ResultTopicFaults topicFaults;
+    private final StandbyFaults standbyFaults;
     private final CatalogMaintenance maintenance;
     private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
     private final boolean beginsWithStall;
+    private final boolean hasSpareWorkers;
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Set<ArrivalBound> arrivalBounds = new LinkedHashSet<>();
@@ -79,6 +81,7 @@ public final class Scenario {
         simulator = new Simulator(seed);
         random = simulator.getRandom();
         beginsWithStall = random.nextInt(8) == 0;
+        hasSpareWorkers = seed % 2 == 1;
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
                 500 * Math.floorMod(seed, 5),
@@ -96,6 +99,7 @@ public final class Scenario {
         feed = new SimulatedFeed(simulator, cluster.getLog());
         client = new SimulatedClient(simulator, cluster);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
+        standbyFaults = new StandbyFaults(simulator, cluster, client);
         maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);
     }
 
@@ -122,8 +126,12 @@ public final class Scenario {
             new LongStall(simulator, cluster, feed).runStall();
         }
 
+        if (hasSpareWorkers) {
+            standbyFaults.addSpareWorkers();
+            scheduleRandomly(random.nextInt(2, 7), standbyFaults::injectFault);
+        }
         feed.scheduleRecords(300, DURATION_MILLIS);
-        int faultCount = random.nextInt(12);
+        int faultCount = random.nextInt(hasSpareWorkers ? 5 : 12);
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
         scheduleRandomly(random.nextInt(5), client::changePlans);
         scheduleRandomly(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0, client::changeTableOptions);
@@ -134,12 +142,14 @@ public final class Scenario {
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 4) : 0, topicFaults::injectFault);
         runFaults(faultCount);
         client.stopStatements();
+        standbyFaults.stopFaults();
         checkStepCredits();
         if (random.nextInt(4) == 0) {
             expireWaitingRecords();
         }
         advanceFinalWatermark();
         VerificationReport report = awaitCompleteOutput();
+        standbyFaults.checkStandbys();
         Catalog catalog = client.checkAcknowledgedStatements(this::readCatalog);
         maintenance.checkSnapshot(this::readCatalog);
         long generationCount = catalog.dataflows().values().stream()
@@ -186,6 +196,7 @@ public final class Scenario {
 
     private void inspectCatalog(Catalog catalog) {
         topicFaults.checkFailureCauses(catalog);
+        standbyFaults.onCatalog(catalog);
         catalog.streams().values().forEach(stream -> arrivalBounds.addAll(stream.arrivalBounds()));
         Arrays.stream(Feature.values())
                 .filter(feature -> feature.occursIn(catalog, cluster.getLog()))

@@ -106,9 +106,17 @@ class OversizedInputTest extends ClusterFixture {
             assertThat(countRecords("bullpen.results.unrelated")).isGreaterThan(rowCount);
             // The account is half of the heap. A task that has less than an equal share may overdraw it briefly.
             assertThat(sumMetric(TaskMetric.RESERVED_BYTES))
-                    .isLessThan(getCatalog().listAssignedSlots().size() * 3L * TASK_HEAP_BYTES / 4);
+                    .isLessThan(countAssignedThreads() * 3L * TASK_HEAP_BYTES / 4);
             maxStateBytes = Math.max(maxStateBytes, sumMetric(TaskMetric.STATE_BYTES));
         }
+    }
+
+    private long countAssignedThreads() {
+        return getCatalog().dataflows().values().stream()
+                .flatMap(dataflow -> dataflow.listCopies().stream())
+                .flatMap(copy -> copy.tasks().stream())
+                .distinct()
+                .count();
     }
 
     private void advanceWatermark() {

@@ -83,6 +83,25 @@ class QuerySuspensionTest extends ClusterFixture {
     }
 
     @Test
+    void keepsTheStateTopicOfAQueryThatCanBeSuspendedAgain() {
+        execute("CREATE QUERY expected WITH ('partitioning' = 'single') AS " + TOTALS);
+        execute("CREATE QUERY actual AS " + TOTALS);
+        runFeed(6000);
+        cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
+        runFeed(2000);
+        simulator.runFor(2000);
+        execute("CREATE OR REPLACE QUERY actual WITH ('max-state' = '1 B') AS " + TOTALS);
+        simulator.runFor(2000);
+        String stateTopic = Namespace.DEFAULT.getCheckpointTopic(
+                getProgress("actual").entry().query().id());
+
+        execute(RESUME);
+        simulator.runFor(4000);
+
+        assertThat(log.listOffsets(stateTopic)).isNotEmpty();
+    }
+
+    @Test
     void resumesAtAStalledWatermark() {
         execute("CREATE QUERY expected WITH ('partitioning' = 'single') AS " + TOTALS);
         execute("CREATE QUERY actual AS " + TOTALS);

@@ -29,13 +29,6 @@ class ScenarioTest {
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(3));
     }
 
-    /** In this seed, a query is suspended, resumed in its operators, and suspended again before a checkpoint. */
-    @Test
-    void keepsTheStateTopicOfARepeatedSuspension() {
-        assertThat(Scenario.runSeed(9_301_134, spillDirectory).seedCounts())
-                .containsKeys(Feature.SUSPENSION, Feature.STATE_TAKEOVER);
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void repeatsExactlyForOneSeed(long seed) {

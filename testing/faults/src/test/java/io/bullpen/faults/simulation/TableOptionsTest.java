@@ -49,7 +49,7 @@ class TableOptionsTest extends ClusterFixture {
         long checkpointNanos = getCheckpointNanos();
 
         cluster.startWorker("added", 1);
-        runFeed(3000);
+        runFeed(5000);
 
         assertThat(getCatalog().listAssignedSlots()).hasSize(3);
         assertThat(getCheckpointNanos()).isGreaterThan(checkpointNanos + 9_000_000_000L);

@@ -1,0 +1,74 @@
+package io.bullpen.dataflow.step;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.checkpoint.CheckpointTimer;
+import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.host.TaskLinks;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMessage;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/** Runs beside the sequencer, and sends its steps to the sequencers of the standbys. It never waits for them. */
+public final class StepPublisher {
+    private static final int INTERVAL_MILLIS = 200;
+
+    private final TaskContext context;
+    private final CheckpointTimer checkpoints;
+    private final NavigableSet<Position> stepEnds = new TreeSet<>();
+    private List<Generation> standbys = List.of();
+    private Position committed = Position.BEGINNING;
+    private long catalogVersion;
+
+    public StepPublisher(TaskContext context, CheckpointTimer checkpoints) {
+        this.context = context;
+        this.checkpoints = checkpoints;
+    }
+
+    public void start() {
+        context.scope().schedulePeriodically(INTERVAL_MILLIS, this::publishSteps);
+    }
+
+    public void onCatalog(Catalog catalog) {
+        DataflowEntry dataflow =
+                Objects.requireNonNull(catalog.dataflows().get(context.id().dataflowId()));
+        standbys = catalog.isActive(dataflow.id(), context.id().generation())
+                ? Objects.requireNonNull(dataflow.generation()).standbys()
+                : List.of();
+    }
+
+    public void onStepStart(TaskMessage.StepStart start) {
+        stepEnds.add(start.end());
+        catalogVersion = start.catalogVersion();
+        publishSteps();
+    }
+
+    /** Takes the combined progress of all tasks. */
+    public void onProgress(TaskMessage.Progress combined) {
+        // A new dataflow is at its start time before it has read the side outputs below that time.
+        if (combined.committed().isAbove(context.getCheckpoint().position())) {
+            committed = combined.committed();
+            stepEnds.headSet(committed, true).clear();
+        }
+    }
+
+    private void publishSteps() {
+        for (Generation standby : standbys) {
+            context.host()
+                    .sendMessage(
+                            standby.tasks().get(TaskLinks.SEQUENCER_TASK).address(),
+                            new TaskId(context.id().dataflowId(), standby.number(), TaskLinks.SEQUENCER_TASK),
+                            TaskLinks.SEQUENCER_TASK,
+                            new TaskMessage.ActiveSteps(
+                                    catalogVersion,
+                                    committed,
+                                    checkpoints.getCompletePosition(),
+                                    List.copyOf(stepEnds)));
+        }
+    }
+}

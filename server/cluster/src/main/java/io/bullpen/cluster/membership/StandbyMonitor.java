@@ -1,0 +1,74 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Scheduler;
+import java.time.Duration;
+
+/** Judges one standby by the reports of its workers. */
+final class StandbyMonitor {
+    /** With a longer lag, a takeover would delay output more than a short pause of the active generation does. */
+    private static final int MAX_SUSPICION_LAG_MILLIS = 2000;
+    /** Before a planned takeover, a standby keeps up for this long, so that the JIT compiler has optimized its plan. */
+    private static final int MIN_CURRENT_MILLIS = 2000;
+
+    private static final long FIRST_LAG_TIMEOUT_MILLIS = 60_000;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 5;
+    /** A standby's writers are idle, and Kafka forgets an idle transactional ID after a week by default. */
+    private static final long MAX_AGE_MILLIS = Duration.ofDays(3).toMillis();
+
+    private final Scheduler clock;
+    private final RestartBackoff backoff;
+    private final RestartPolicy failures;
+    private final long startMillis;
+    private long lagMillis = Long.MAX_VALUE;
+    private long lastCurrentMillis;
+    private long lastBehindMillis;
+
+    /** All standbys of a dataflow share {@code backoff}. */
+    StandbyMonitor(Scheduler clock, Membership membership, RestartBackoff backoff) {
+        this.clock = clock;
+        this.backoff = backoff;
+        failures = new RestartPolicy(clock, membership, backoff);
+        startMillis = clock.getElapsedMillis();
+        lastCurrentMillis = startMillis;
+        lastBehindMillis = startMillis;
+    }
+
+    void onStatus(TaskStatus.StandbyStatus status) {
+        lagMillis = status.lagMillis();
+        if (status.isCurrent()) {
+            lastCurrentMillis = clock.getElapsedMillis();
+            backoff.onRunning(isReadyForHandover(), lastCurrentMillis);
+        } else {
+            lastBehindMillis = clock.getElapsedMillis();
+        }
+    }
+
+    boolean canReplaceFailed() {
+        return lagMillis < Long.MAX_VALUE;
+    }
+
+    boolean canReplaceSuspected() {
+        return lagMillis <= MAX_SUSPICION_LAG_MILLIS;
+    }
+
+    boolean isReadyForHandover() {
+        return lastCurrentMillis - lastBehindMillis >= MIN_CURRENT_MILLIS;
+    }
+
+    /**
+     * Returns true if the caller must remove {@code standby}, and counts its failure. One that lags keeps dropped queries
+     * in the catalog. The next one gets more time, because the state may be large.
+     */
+    boolean pollFailure(DataflowEntry dataflow, Generation standby) {
+        long nowMillis = clock.getElapsedMillis();
+        if (nowMillis - lastCurrentMillis
+                > FIRST_LAG_TIMEOUT_MILLIS << Math.min(backoff.getFailureCount(), MAX_TIMEOUT_DOUBLINGS)) {
+            backoff.onFailure("the standby did not keep up");
+            return true;
+        }
+        return failures.inspectGeneration(dataflow, standby).isPresent() || nowMillis - startMillis > MAX_AGE_MILLIS;
+    }
+}

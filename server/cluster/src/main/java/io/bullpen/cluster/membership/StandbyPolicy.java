@@ -1,0 +1,207 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.SlotChanges;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.SampledValue;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.environment.Scope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds and removes the standbys of one active generation, and decides when one takes over: at once if the active
+ * generation may have failed, and when it is ready if the dataflow has to move to other threads.
+ */
+final class StandbyPolicy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StandbyPolicy.class);
+    /** The longest wait for a new checkpoint. It exceeds the default checkpoint interval. */
+    private static final int CHECKPOINT_WAIT_MILLIS = 8000;
+    /** A dataflow that has not moved by then is restarted. A worker that drains waits longer than this. */
+    private static final int HANDOVER_TIMEOUT_MILLIS = 20_000;
+    /** The timeout while no worker of the active generation is about to exit. */
+    private static final int RESCALE_TIMEOUT_MILLIS = 60_000;
+    /** With more unread records, output is late anyway, and a second copy would compete with the first. */
+    private static final long MAX_BACKLOG_RECORDS = 4_000_000;
+
+    private static final int PING_INTERVAL_MILLIS = 1000;
+
+    private final Scope term;
+    private final Membership membership;
+    private final GenerationPreparer preparer;
+    private final BiConsumer<String, NodeMessage> sender;
+    private final RestartBackoff backoff = new RestartBackoff();
+    private final Map<Integer, StandbyMonitor> monitors = new HashMap<>();
+    private final SampledValue placement = new SampledValue();
+    private @Nullable CheckpointWait checkpointWait;
+    private @Nullable CompletableFuture<Checkpoint> checkpointRead;
+    private long nextPingMillis = Long.MIN_VALUE;
+
+    /** The next generation starts when the dataflow has a checkpoint after {@code checkpointNanos}. */
+    private record CheckpointWait(long checkpointNanos, long deadlineMillis) {}
+
+    /** {@code sender} takes the address of a worker and a message. */
+    StandbyPolicy(
+            Scope term, Membership membership, GenerationPreparer preparer, BiConsumer<String, NodeMessage> sender) {
+        this.term = term;
+        this.membership = membership;
+        this.preparer = preparer;
+        this.sender = sender;
+    }
+
+    /** Returns a takeover if {@code active} may have failed in a way that does not affect one of its standbys. */
+    Optional<DataflowChange> pollFailover(
+            Catalog catalog, DataflowEntry dataflow, Generation active, ClusterStatus status) {
+        if (active.standbys().isEmpty()) {
+            return Optional.empty();
+        }
+        active.standbys().forEach(standby -> getMonitor(standby).onStatus(status.findStandbyStatus(dataflow, standby)));
+        if (term.getElapsedMillis() >= nextPingMillis) {
+            // Workers report the exit of a peer, but a generation may have only one worker.
+            sender.accept(active.tasks().getFirst().address(), new NodeMessage.Ping());
+            nextPingMillis = term.getElapsedMillis() + PING_INTERVAL_MILLIS;
+        }
+        int workerCount = catalog.countAssignedWorkers();
+        Predicate<Generation> isSuspected =
+                copy -> copy.tasks().stream().anyMatch(slot -> membership.isSuspected(slot, workerCount));
+        var failures = membership.findFailures(dataflow.id(), active.number());
+        boolean failed = membership.hasFailed(dataflow.id(), active);
+        if ((!failed && !isSuspected.test(active))
+                || failures.values().stream().anyMatch(NodeMessage.GenerationFailure::isIndependentOfWorker)) {
+            return Optional.empty();
+        }
+        return active.standbys().stream()
+                .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby))
+                .filter(standby -> failed
+                        ? getMonitor(standby).canReplaceFailed()
+                        : getMonitor(standby).canReplaceSuspected())
+                .findFirst()
+                .map(standby -> proposeTakeover(
+                        dataflow,
+                        standby,
+                        failures.isEmpty()
+                                ? "a worker does not answer"
+                                : failures.firstEntry().getValue().message()));
+    }
+
+    /** Returns the next change that brings the copies of a healthy dataflow to the threads that {@code allocator} chooses. */
+    Optional<DataflowChange> pollPlacement(
+            Catalog catalog, DataflowEntry dataflow, Generation active, ClusterStatus status, SlotAllocator allocator) {
+        boolean moving = !allocator.isWellPlaced(active);
+        boolean draining = active.tasks().stream().anyMatch(membership::isDraining);
+        long waitedMillis = placement.measureAgeMillis((moving ? 1 : 0) + (draining ? 1 : 0), term.getElapsedMillis());
+        for (Generation standby : active.standbys()) {
+            if (standby.tasks().stream().anyMatch(membership::isAwaited)) {
+                return Optional.empty();
+            }
+            boolean needed = moving
+                    ? allocator.isWellPlaced(standby) || (draining && allocator.canReplace(standby, active))
+                    : allocator.isReplica(standby);
+            if (getMonitor(standby).pollFailure(dataflow, standby) || !needed) {
+                LOGGER.info("Removing standby {} of dataflow {}", standby.number(), dataflow.id());
+                monitors.remove(standby.number());
+                return Optional.of(new DataflowChange.RemoveStandby(standby.number()));
+            }
+            if (moving && getMonitor(standby).isReadyForHandover() && !membership.hasFailed(dataflow.id(), standby)) {
+                return Optional.of(proposeTakeover(dataflow, standby, "its workers or its parallelism have changed"));
+            }
+        }
+        if (moving
+                && (allocator.getTaskCount() == 0
+                        || waitedMillis > (draining ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
+            return Optional.of(new DataflowChange.ProposeGeneration());
+        }
+        Optional<List<Generation.TaskSlot>> slots = moving
+                ? Optional.of(allocator.chooseSuccessorSlots(active))
+                        .filter(_ -> active.standbys().isEmpty())
+                : allocator.chooseReplicaSlots().filter(_ -> !hasBacklog(dataflow, status));
+        if (slots.isEmpty()
+                || !membership.isSettled()
+                || !status.isRunning(dataflow)
+                || !backoff.allowsStart(term.getElapsedMillis())) {
+            checkpointWait = null;
+            checkpointRead = null;
+            return Optional.empty();
+        }
+        if (isAwaitingCheckpoint(dataflow, active, status)) {
+            return Optional.empty();
+        }
+        if (hasBacklog(dataflow, status)) {
+            return Optional.of(new DataflowChange.ProposeGeneration());
+        }
+        return pollCheckpoint(dataflow, status).map(checkpoint -> {
+            LOGGER.info(
+                    "Adding standby {} of dataflow {} with {} tasks",
+                    active.lastNumber() + 1,
+                    dataflow.id(),
+                    slots.get().size());
+            checkpointWait = null;
+            backoff.onStart(term.getElapsedMillis());
+            return new DataflowChange.AddStandby(
+                    SlotChanges.computeChanges(catalog.listAssignedSlots(), slots.get()), checkpoint);
+        });
+    }
+
+    private StandbyMonitor getMonitor(Generation standby) {
+        return monitors.computeIfAbsent(standby.number(), _ -> new StandbyMonitor(term, membership, backoff));
+    }
+
+    private static DataflowChange proposeTakeover(DataflowEntry dataflow, Generation standby, String reason) {
+        LOGGER.info("Standby {} takes over dataflow {}, because {}", standby.number(), dataflow.id(), reason);
+        return new DataflowChange.ProposeTakeover(standby.number());
+    }
+
+    private static boolean hasBacklog(DataflowEntry dataflow, ClusterStatus status) {
+        return status.listTasks(dataflow).stream()
+                        .flatMap(task -> task.partitions().stream())
+                        .mapToLong(partition -> partition.endOffset() - partition.nextOffset())
+                        .sum()
+                > MAX_BACKLOG_RECORDS;
+    }
+
+    /** A generation that starts right after a checkpoint replays least, and has most time before its files are deleted. */
+    private boolean isAwaitingCheckpoint(DataflowEntry dataflow, Generation active, ClusterStatus status) {
+        long checkpointNanos = status.findLatestCheckpoint(dataflow).timeNanos();
+        CheckpointWait wait = checkpointWait;
+        if (wait == null) {
+            wait = new CheckpointWait(checkpointNanos, term.getElapsedMillis() + CHECKPOINT_WAIT_MILLIS);
+            checkpointWait = wait;
+            sender.accept(
+                    active.tasks().getFirst().address(),
+                    new NodeMessage.CheckpointRequest(new TaskId(dataflow.id(), active.number(), 0)));
+        }
+        return checkpointNanos == wait.checkpointNanos()
+                && status.findCommittedNanos(dataflow) > checkpointNanos
+                && term.getElapsedMillis() < wait.deadlineMillis();
+    }
+
+    /** Reads again after a failure, and after a later checkpoint, below which the catalog may have been pruned. */
+    private Optional<Checkpoint> pollCheckpoint(DataflowEntry dataflow, ClusterStatus status) {
+        if (checkpointRead == null) {
+            checkpointRead = preparer.readCheckpoint(dataflow);
+        }
+        CompletableFuture<Checkpoint> read = checkpointRead;
+        if (read.isDone()) {
+            checkpointRead = null;
+        }
+        return Optional.of(read)
+                .filter(result -> result.state() == Future.State.SUCCESS)
+                .map(Future::resultNow)
+                .filter(checkpoint -> checkpoint.position().timeNanos()
+                        >= status.findLatestCheckpoint(dataflow).timeNanos());
+    }
+}

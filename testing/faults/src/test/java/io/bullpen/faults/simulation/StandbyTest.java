@@ -1,0 +1,215 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Generation;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The active copy starts on "worker", and the standby on "spare". */
+class StandbyTest extends ClusterFixture {
+    @BeforeEach
+    void startCopies() {
+        cluster.getNetwork().setLinkTimeoutMillis(1);
+        startCluster("off");
+        execute("ALTER TABLE events SET ('parallelism' = '2')");
+        runFeed(3000);
+        cluster.startWorker("spare", 2);
+        runFeed(5000);
+        assertThat(listCopies()).containsExactly(Set.of("worker"), Set.of("spare"));
+    }
+
+    @Test
+    void takesOverFromAKilledWorkerWithoutReadingTheCheckpoint() {
+        cluster.getProcess("spare").delayRequests("bullpen.checkpoints", 60_000);
+
+        cluster.getProcess("worker").kill();
+
+        assertThat(measureLongestGapMillis(3000)).isLessThanOrEqualTo(1000);
+        assertThat(listCopies()).containsExactly(Set.of("spare"));
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void fencesAZombieWhichThenBecomesTheStandby() {
+        cluster.getNetwork().cutLink("worker", "coordinator", 3000);
+        cluster.getProcess("worker").delayRequests("bullpen.catalog", 3000);
+
+        assertThat(measureLongestGapMillis(10_000)).isLessThanOrEqualTo(1200);
+        assertThat(listCopies()).containsExactly(Set.of("spare"), Set.of("worker"));
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void takesOverFromAWorkerThatOnlyKafkaDoesNotAnswer() {
+        cluster.getProcess("worker").delayRequests("", 10_000);
+
+        assertThat(measureLongestGapMillis(5000)).isLessThanOrEqualTo(1500);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void commitsEachLateRecordOnce() {
+        appendEvent(0, 10_000);
+        runFeed(2000);
+        cluster.getProcess("worker").delayCommits("bullpen.output", 60_000);
+        appendEvent(0, 10_000);
+        runFeed(500);
+
+        cluster.getProcess("worker").kill();
+        runFeed(2000);
+
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void restartsFromTheCheckpointIfTheStandbyFailsDuringItsTakeover() {
+        cluster.startWorker("third", 2);
+        int standbyNumber = beginTakeover();
+
+        cluster.getProcess("spare").kill();
+        runFeed(8000);
+
+        assertThat(listCopies()).containsExactly(Set.of("third"));
+        assertThat(getGeneration().number()).isGreaterThan(standbyNumber);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void restartsFromTheCheckpointIfTheStandbyHasNotPassedIt() {
+        cluster.getNetwork().cutLink("worker", "spare", 60_000);
+        assertThat(measureLongestGapMillis(4000))
+                .as("the active copy does not wait")
+                .isLessThanOrEqualTo(700);
+
+        int standbyNumber = beginTakeover();
+        runFeed(5000);
+
+        assertThat(getGeneration().number()).isEqualTo(standbyNumber + 1);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void keepsAMergeInTheCatalogUntilALaggingStandbyHasLoadedItsState() {
+        int standbyNumber = getGeneration().lastNumber();
+        cluster.startWorker("third", 2);
+        runFeed(1000);
+        cluster.getNetwork().cutLink("worker", "spare", 30_000);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(29_000);
+        assertThat(getProgress("totals").progress().dataflow().merges())
+                .singleElement()
+                .matches(merge -> !merge.isPending());
+
+        runFeed(5000);
+        assertThat(getProgress("totals").progress().dataflow().merges()).isEmpty();
+        cluster.getProcess("worker").kill();
+        runFeed(2000);
+
+        assertThat(getGeneration().number()).isEqualTo(standbyNumber);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void recordsStatementsThatArriveDuringATakeover() {
+        int standbyNumber = beginTakeover();
+
+        var creation = cluster.executeStatement("CREATE QUERY names AS SELECT name FROM events");
+        var advance = cluster.executeStatement("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '%s' FORCE"
+                .formatted(
+                        LocalDateTime.ofInstant(Instant.ofEpochMilli(simulator.getEpochMillis() + 2000), ZoneOffset.UTC)
+                                .toString()
+                                .replace('T', ' ')));
+        runFeed(5000);
+
+        assertThat(creation).isCompleted();
+        assertThat(advance).isCompleted();
+        assertThat(getGeneration().number()).isEqualTo(standbyNumber);
+        assertThat(readResults("names")).isNotEmpty();
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void restartsNoCopyForAWorkerThatItDoesNotUse() {
+        Generation expected = getGeneration();
+
+        cluster.startWorker("third", 2);
+        runFeed(5000);
+        cluster.getProcess("third").kill();
+        runFeed(5000);
+
+        assertThat(getGeneration()).isEqualTo(expected);
+    }
+
+    @Test
+    void replacesALostStandbyWithoutTouchingTheActiveCopy() {
+        int activeNumber = getGeneration().number();
+        cluster.startWorker("third", 2);
+
+        cluster.getProcess("spare").kill();
+        runFeed(6000);
+
+        assertThat(listCopies()).containsExactly(Set.of("worker"), Set.of("third"));
+        assertThat(getGeneration().number()).isEqualTo(activeNumber);
+    }
+
+    @Test
+    void keepsCommittingWhileASuccessorWithMoreTasksCatchesUp() {
+        cluster.getProcess("spare").delayRequests("events", 5000);
+        execute("ALTER TABLE events SET ('parallelism' = '3')");
+
+        assertThat(measureLongestGapMillis(15_000)).isLessThanOrEqualTo(1000);
+        assertThat(getGeneration().tasks()).hasSize(3);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void handsOverBeforeEachWorkerOfARollingRestartExits() {
+        execute("ALTER TABLE events SET ('replicas' = '1')");
+        for (String worker : List.of("worker", "spare")) {
+            runFeed(2000);
+            assertThat(listCopies()).containsExactly(Set.of(worker));
+            cluster.stopNode(worker);
+
+            assertThat(measureLongestGapMillis(8000)).isLessThanOrEqualTo(1000);
+            assertThat(cluster.getProcess(worker).isAlive()).isFalse();
+            cluster.startWorker(worker, 2);
+        }
+        assertOutputEqualsReference();
+    }
+
+    /** Kills the active copy, and returns the number of the standby when its takeover has been proposed. */
+    private int beginTakeover() {
+        cluster.getProcess("worker").kill();
+        assertThat(simulator.runUntil(() -> !getGeneration().active(), 3000)).isTrue();
+        return getGeneration().standbys().getFirst().number();
+    }
+
+    private int measureLongestGapMillis(int durationMillis) {
+        int longestMillis = 0;
+        int gapMillis = 0;
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            int resultCount = countRecords("bullpen.results.totals");
+            runFeed(100);
+            longestMillis = Math.max(longestMillis, gapMillis + 100);
+            gapMillis = countRecords("bullpen.results.totals") > resultCount ? 0 : gapMillis + 100;
+        }
+        return longestMillis;
+    }
+
+    private Generation getGeneration() {
+        return getProgress("totals").progress().dataflow().generation();
+    }
+
+    private List<Set<String>> listCopies() {
+        return getGeneration().listCopies().stream()
+                .map(Generation::listWorkerIds)
+                .toList();
+    }
+}
