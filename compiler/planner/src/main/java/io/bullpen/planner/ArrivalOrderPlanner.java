@@ -50,6 +50,7 @@ final class ArrivalOrderPlanner {
                                 .containsAll(exchange.order().keys());
             case PhysicalOperator.RowWise _ -> receivesEventOrder(input, pane);
             case PhysicalOperator.Scan _,
+                    PhysicalOperator.Combining _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
@@ -69,6 +70,7 @@ final class ArrivalOrderPlanner {
             case PaneAggregate coarser -> !dependsOnOrder(coarser.calls());
             case PhysicalOperator.Exchange _ -> mergesInOrder(consumer, false);
             case PhysicalOperator.Scan _,
+                    PhysicalOperator.Combining _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.RowNumber _,
@@ -83,6 +85,7 @@ final class ArrivalOrderPlanner {
                 when dependsOnOrder(merge.calls()) -> replaceOperator(consumer, merge.withOrderedInput());
                 case WindowMerge _, PaneAggregate _ -> {}
                 case PhysicalOperator.Scan _,
+                        PhysicalOperator.Combining _,
                         PhysicalOperator.RowWise _,
                         PhysicalOperator.Exchange _,
                         PhysicalOperator.Over _,

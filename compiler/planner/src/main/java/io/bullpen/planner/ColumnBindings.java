@@ -8,22 +8,45 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Maps the columns of a logical node to expressions over physical columns, which inlines projections. */
 final class ColumnBindings {
     /** Nested projections that each use a column twice double the inlined size at every level. */
     private static final int MAX_EXPRESSION_NODES = 1_000_000;
 
-    private final Map<Expression, Expression> expressions = new HashMap<>();
+    private final Map<ColumnReference, Expression> expressions = new LinkedHashMap<>();
+    private final Consumer<Expression> readListener;
+
+    ColumnBindings() {
+        this(_ -> {});
+    }
+
+    /** Creates bindings that pass each resolved expression to {@code readListener}, also after a projection. */
+    ColumnBindings(Consumer<Expression> readListener) {
+        this.readListener = readListener;
+    }
+
+    Set<ColumnReference> listColumns() {
+        return expressions.keySet();
+    }
 
     void bindColumn(String logicalName, Expression expression) {
         expressions.put(new ColumnReference(logicalName, expression.type()), expression);
     }
 
     Expression resolveExpression(Expression logical) {
+        Expression resolved = inlineColumns(logical);
+        readListener.accept(resolved);
+        return resolved;
+    }
+
+    /** Is {@link #resolveExpression} for a column that the query may never read. */
+    Expression inlineColumns(Expression logical) {
         Expression resolved = Expressions.substitute(logical, expressions);
         countNodes(resolved, 0);
         return resolved;
@@ -41,8 +64,8 @@ final class ColumnBindings {
 
     /** Returns the bindings after a projection to {@code columns}. */
     ColumnBindings projectColumns(List<NamedExpression> columns) {
-        ColumnBindings projected = new ColumnBindings();
-        columns.forEach(column -> projected.bindColumn(column.name(), resolveExpression(column.expression())));
+        ColumnBindings projected = new ColumnBindings(readListener);
+        columns.forEach(column -> projected.bindColumn(column.name(), inlineColumns(column.expression())));
         return projected;
     }
 

@@ -3,6 +3,7 @@ package io.bullpen.planner;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Filter;
@@ -62,6 +63,18 @@ final class DemandPushdown {
             return new Domain(retained);
         }
 
+        /** Returns a domain of input rows that includes those whose {@code columns} are in this one. */
+        Domain renameColumns(List<NamedExpression> columns) {
+            Map<Expression, Set<Expression>> renamed = new LinkedHashMap<>();
+            for (NamedExpression column : columns) {
+                Set<Expression> values = valuesByColumn.get(column.toReference());
+                if (values != null && column.expression() instanceof ColumnReference) {
+                    renamed.put(column.expression(), values);
+                }
+            }
+            return new Domain(renamed);
+        }
+
         /** Returns the conjuncts that reduce {@code enforced} to this domain. */
         List<Expression> listMissingConjuncts(Domain enforced) {
             List<Expression> conjuncts = new ArrayList<>();
@@ -102,6 +115,11 @@ final class DemandPushdown {
                             call -> aggregateColumns.add(call.call().aggregate().toReference()));
         } else if (operator instanceof PhysicalOperator.WindowMerge merge) {
             merge.calls().forEach(call -> aggregateColumns.add(call.toReference()));
+        } else if (operator instanceof PhysicalOperator.Combining combining) {
+            combining.inputColumns().stream()
+                    .flatMap(List::stream)
+                    .filter(column -> Expressions.canFail(column.expression(), aggregateColumns))
+                    .forEach(column -> aggregateColumns.add(column.toReference()));
         }
     }
 
@@ -111,10 +129,14 @@ final class DemandPushdown {
             Domain output = uniteDomains(consumerDemandsByNodeId.getOrDefault(node.id(), List.of(Domain.ALL)));
             Domain input = deriveInputDemand(node.operator(), output);
             inputDemandsByNodeId.put(node.id(), input);
-            for (String inputId : node.inputIds()) {
+            for (int index = 0; index < node.inputIds().size(); index++) {
                 consumerDemandsByNodeId
-                        .computeIfAbsent(inputId, _ -> new ArrayList<>())
-                        .add(input);
+                        .computeIfAbsent(node.inputIds().get(index), _ -> new ArrayList<>())
+                        .add(
+                                node.operator() instanceof PhysicalOperator.Combining combining
+                                        ? input.renameColumns(
+                                                combining.inputColumns().get(index))
+                                        : input);
             }
         }
     }
@@ -127,7 +149,8 @@ final class DemandPushdown {
                         ? Domain.ALL
                         : output.restrictBy(filter.predicate());
             case PhysicalOperator.ErrorFilter _, PhysicalOperator.Output _, PhysicalOperator.Scan _ -> Domain.ALL;
-            case PhysicalOperator.Exchange _ -> output;
+            case PhysicalOperator.Exchange _, PhysicalOperator.Union _ -> output;
+            case PhysicalOperator.Join join -> output.retainColumns(join.keys()::contains);
             case PhysicalOperator.LookupJoin join ->
                 output.retainColumns(column -> !RowPipeline.listColumns(join).contains(column));
             case PhysicalOperator.Over over -> output.retainColumns(over.keys()::contains);
@@ -174,6 +197,7 @@ final class DemandPushdown {
                     PhysicalOperator.WindowMerge _ -> true;
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
+                    PhysicalOperator.Combining _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> false;
         };

@@ -43,12 +43,6 @@ record GroupKeys(List<NamedExpression> keys) {
 
     /** Rewrites a routing by some of these keys for the output of the aggregation. */
     Routing translateRouting(Routing routing) {
-        List<Expression> columns = Expressions.substituteAll(routing.keys(), mapToColumns());
-        return switch (routing) {
-            case Routing.ByHash hash -> new Routing.ByHash(columns, hash.keyGroupCount(), hash.keyGroupOffset());
-            case Routing.BySourcePartition source ->
-                new Routing.BySourcePartition(columns.getFirst(), source.partitioning());
-            case Routing.ToSingle single -> single;
-        };
+        return routing.withKeys(Expressions.substituteAll(routing.keys(), mapToColumns()));
     }
 }

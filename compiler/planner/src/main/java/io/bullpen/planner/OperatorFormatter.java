@@ -10,6 +10,7 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -37,6 +38,10 @@ final class OperatorFormatter {
     private final List<String> ownCallNames = new ArrayList<>();
 
     OperatorFormatter(List<Segment> segments) {
+        collectCallNames(segments);
+    }
+
+    private void collectCallNames(List<Segment> segments) {
         for (Segment segment : segments) {
             switch (segment) {
                 case Segment.Over over ->
@@ -44,6 +49,8 @@ final class OperatorFormatter {
                             .forEach(call ->
                                     ownCallNames.add(call.call().aggregate().name()));
                 case Segment.Aggregate aggregate -> aggregate.calls().forEach(call -> ownCallNames.add(call.name()));
+                case Segment.Combination combination ->
+                    combination.branches().forEach(branch -> collectCallNames(branch.segments()));
                 case Segment.Rank _, Segment.Result _ -> {}
             }
         }
@@ -80,6 +87,20 @@ final class OperatorFormatter {
                 labelsByColumnName.put(rowNumber.rank().name(), "row_number");
                 yield "RowNumber keys=" + formatExpressions(rowNumber.keys());
             }
+            case PhysicalOperator.Union union -> {
+                union.inputColumns().stream()
+                        .flatMap(List::stream)
+                        .filter(column -> !column.name().startsWith("$"))
+                        .collect(Collectors.groupingBy(NamedExpression::name))
+                        .forEach((name, values) -> labelsByColumnName.put(
+                                name,
+                                values.stream()
+                                        .map(value -> formatExpression(value.expression()))
+                                        .distinct()
+                                        .collect(Collectors.joining("|"))));
+                yield "Union";
+            }
+            case PhysicalOperator.Join join -> formatStreamJoin(join);
             case PhysicalOperator.Output output ->
                 "Output keys=" + formatExpressions(output.keys()) + " columns=" + formatExpressions(output.columns());
         };
@@ -150,6 +171,26 @@ final class OperatorFormatter {
         }
         return "LookupJoin %s table=%s keys=%s"
                 .formatted(join.outer() ? "left" : "inner", table.name(), formatExpressions(join.keys()));
+    }
+
+    private String formatStreamJoin(PhysicalOperator.Join join) {
+        labelColumns(join.inputColumns().getLast(), "right.");
+        labelColumns(join.inputColumns().getFirst(), "");
+        JoinRange range = join.range();
+        return "%s keys=%s right_time=[%s, %s]%s"
+                .formatted(
+                        range.asOf() ? "AsOfJoin" : "IntervalJoin " + (join.outer() ? "left" : "inner"),
+                        formatExpressions(join.keys()),
+                        range.lowerNanos() == JoinRange.UNBOUNDED ? "unbounded" : formatDuration(range.lowerNanos()),
+                        formatDuration(range.upperNanos()),
+                        join.condition() instanceof Literal ? "" : " condition=" + formatExpression(join.condition()));
+    }
+
+    private void labelColumns(List<NamedExpression> columns, String prefix) {
+        columns.stream()
+                .filter(column -> !column.name().startsWith("$"))
+                .forEach(column ->
+                        labelsByColumnName.put(column.name(), prefix + formatExpression(column.expression())));
     }
 
     private String formatOrder(PhysicalOperator.MergeOrder order) {

@@ -15,12 +15,13 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Merges the segments of all queries into one operator tree. */
+/** Merges the segments of all queries into one plan. */
 final class PlanBuilder {
     /** Adds the segments that create exchanges and fine panes before those that can reuse them. */
     private static final Comparator<Segment> PROVIDERS_FIRST = Comparator.comparingInt(PlanBuilder::getFlexibility)
@@ -29,6 +30,8 @@ final class PlanBuilder {
 
     private final WindowPlanner windowPlanner = new WindowPlanner();
     private final Map<String, SharedOver> oversByStateId = new HashMap<>();
+    private final Map<String, PlanNode> scansByTable = new LinkedHashMap<>();
+    private final Map<String, SharedCombination> combinationsByStateId = new LinkedHashMap<>();
 
     /** The segments of a query that remain to be added after {@code node}. */
     private record Remainder(PlanNode node, List<Segment> segments) {}
@@ -37,21 +40,29 @@ final class PlanBuilder {
 
     private PlanBuilder() {}
 
-    static PhysicalPlan buildPlan(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {
-        PlanNode scan = PlanNode.createScan(table);
+    static PhysicalPlan buildPlan(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {
         PlanBuilder builder = new PlanBuilder();
+        tables.forEach(builder::addScan);
         List<Remainder> remainders = queries.stream()
                 .sorted(Comparator.comparingInt(StandingQuery::id))
-                .map(query -> new Remainder(scan, SegmentCache.getSegments(choices.applyTo(query))))
+                .map(query -> new Remainder(
+                        builder.addScan(query.plan().findStream()), SegmentCache.getSegments(choices.applyTo(query))))
                 .toList();
         while (!remainders.isEmpty()) {
             remainders = builder.addNextSegments(remainders);
         }
         List<PhysicalNode> nodes = new ArrayList<>();
-        scan.collectNodes(nodes);
-        List<PhysicalNode> sliced =
-                SlicePlanner.applySplits(table, DemandPushdown.insertFilters(nodes), choices.keySplits());
+        builder.scansByTable.values().forEach(scan -> scan.collectNodes(nodes));
+        builder.combinationsByStateId
+                .values()
+                .forEach(combination -> combination.getNode().collectNodes(nodes));
+        List<PhysicalNode> sliced = SlicePlanner.applySplits(DemandPushdown.insertFilters(nodes), choices.keySplits());
         return new PhysicalPlan(ArrivalOrderPlanner.markOrderedAggregates(sliced));
+    }
+
+    private PlanNode addScan(StreamTable table) {
+        return scansByTable.computeIfAbsent(
+                table.name(), name -> PlanNode.createScan(scansByTable.isEmpty() ? "scan" : "scan$" + name, table));
     }
 
     private List<Remainder> addNextSegments(List<Remainder> remainders) {
@@ -73,8 +84,36 @@ final class PlanBuilder {
             case Segment.Over over -> addOver(source, over);
             case Segment.Aggregate aggregate -> windowPlanner.addAggregate(source, aggregate);
             case Segment.Rank rank -> addRank(source, rank);
+            case Segment.Combination combination -> addCombination(combination);
             case Segment.Result result -> addResult(source, result);
         };
+    }
+
+    private PlanNode addCombination(Segment.Combination segment) {
+        // The branches are added even if the combination exists, because they may bring new calls to its inputs.
+        List<PlanNode> sources =
+                segment.branches().stream().map(this::addBranch).toList();
+        SharedCombination combination = combinationsByStateId.computeIfAbsent(segment.stateId(), _ -> {
+            List<PlanNode> inputs = new ArrayList<>();
+            for (PlanNode source : sources) {
+                Segment.Input input = segment.branches().get(inputs.size()).input();
+                inputs.add(
+                        input.order() == null
+                                ? source.addPipeline(input.pipeline())
+                                : source.addRoutedPipeline(input.pipeline(), input));
+            }
+            return new SharedCombination(segment, inputs);
+        });
+        combination.addConsumer(segment.operator());
+        return combination.getNode();
+    }
+
+    private PlanNode addBranch(Segment.Branch branch) {
+        PlanNode node = addScan(branch.table());
+        for (Segment segment : branch.segments()) {
+            node = addSegment(node, segment);
+        }
+        return node;
     }
 
     private static PlanNode addResult(PlanNode source, Segment.Result segment) {

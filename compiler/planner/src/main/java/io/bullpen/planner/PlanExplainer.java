@@ -11,28 +11,32 @@ import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.cost.RowEstimate;
 import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.planner.cost.StreamStatistics;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Describes the path of one query through a shared plan, from its output down to the scan. */
+/** Describes the operators of one query in a shared plan, from its output down to the scans. */
 final class PlanExplainer {
     private final StandingQuery query;
     private final StrategyChooser chooser;
     private final RowEstimator estimator;
     private final StreamStatistics statistics;
     private final OperatorFormatter formatter;
-    private final Map<String, Integer> queryCountsByNodeId = new HashMap<>();
+    private final Map<String, Set<Integer>> queryIdsByNodeId = new HashMap<>();
     private final Map<Object, Integer> exchangeCountsByChannel = new HashMap<>();
 
-    /** The query's nodes, from its output to the scan. */
-    private final List<PhysicalNode> path = new ArrayList<>();
+    /** The query's nodes, each after its inputs. */
+    private final SequencedMap<String, PhysicalNode> nodesById = new LinkedHashMap<>();
 
     PlanExplainer(StandingQuery query, PlanningContext context) {
         this.query = query;
@@ -43,44 +47,43 @@ final class PlanExplainer {
         formatter = new OperatorFormatter(QueryNormalizer.normalizeQuery(query));
         for (PhysicalNode node : plan.nodes().reversed()) {
             if (node.operator() instanceof PhysicalOperator.Output output) {
-                queryCountsByNodeId.put(node.id(), 1);
-                if (output.query().id() == query.id()) {
-                    path.add(node);
-                }
-            } else if (!path.isEmpty() && path.getLast().inputIds().contains(node.id())) {
-                path.add(node);
+                getQueryIds(node.id()).add(output.query().id());
+            }
+            if (getQueryIds(node.id()).contains(query.id())) {
+                nodesById.putFirst(node.id(), node);
             }
             if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
                 exchangeCountsByChannel.merge(exchange.createChannelKey(node.getOnlyInputId()), 1, Integer::sum);
             }
-            for (String inputId : node.inputIds()) {
-                queryCountsByNodeId.merge(inputId, countQueries(node), Integer::sum);
-            }
+            node.inputIds().forEach(inputId -> getQueryIds(inputId).addAll(getQueryIds(node.id())));
         }
     }
 
     String formatPlan(Map<String, String> actualsByNodeId) {
-        Deque<String> headings = new ArrayDeque<>();
-        path.reversed().forEach(node -> headings.push(formatter.formatOperator(node.operator())));
+        Map<String, String> headingsByNodeId = new HashMap<>();
+        nodesById.forEach((id, node) -> headingsByNodeId.put(id, formatter.formatOperator(node.operator())));
         StringBuilder text = new StringBuilder()
                 .append("Strategy: " + Planner.formatStrategy(query.strategy()) + " (" + describeStrategy() + ")\n")
                 .append(formatCosts())
                 .append(formatOperatorGroup())
                 .append("Result partitions: " + query.partitionCount() + "\n");
-        for (int index = 0; index < path.size(); index++) {
-            int queryCount = countQueries(path.get(index));
-            String indent = "  ".repeat(index);
-            text.append(
-                    indent + headings.pop() + (queryCount > 1 ? " (shared by " + queryCount + " queries)\n" : "\n"));
-            Stream.of(
-                            findNote(index),
-                            findEstimate(index),
-                            Optional.ofNullable(
-                                    actualsByNodeId.get(path.get(index).id())))
-                    .flatMap(Optional::stream)
-                    .forEach(note -> text.append(indent + "  | " + note + "\n"));
-        }
+        formatTree(nodesById.lastEntry().getValue(), headingsByNodeId, actualsByNodeId)
+                .forEach(line -> text.append(line + "\n"));
         return text.toString();
+    }
+
+    private List<String> formatTree(
+            PhysicalNode node, Map<String, String> headingsByNodeId, Map<String, String> actualsByNodeId) {
+        int queryCount = getQueryIds(node.id()).size();
+        List<String> lines = new ArrayList<>();
+        lines.add(headingsByNodeId.get(node.id()) + (queryCount > 1 ? " (shared by " + queryCount + " queries)" : ""));
+        Stream.of(findNote(node), findEstimate(node), Optional.ofNullable(actualsByNodeId.get(node.id())))
+                .flatMap(Optional::stream)
+                .forEach(note -> lines.add("  | " + note));
+        for (PhysicalNode input : listInputs(node)) {
+            formatTree(input, headingsByNodeId, actualsByNodeId).forEach(line -> lines.add("  " + line));
+        }
+        return lines;
     }
 
     private String formatOperatorGroup() {
@@ -126,8 +129,8 @@ final class PlanExplainer {
                 : "";
     }
 
-    private Optional<String> findEstimate(int index) {
-        RowEstimate rows = estimator.getOutput(path.get(index));
+    private Optional<String> findEstimate(PhysicalNode node) {
+        RowEstimate rows = estimator.getOutput(node);
         return statistics.sampledRowCount() == 0
                 ? Optional.empty()
                 : Optional.of(String.format(
@@ -146,67 +149,71 @@ final class PlanExplainer {
         };
     }
 
-    private Optional<String> findNote(int index) {
-        return switch (path.get(index).operator()) {
-            case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(index));
+    private Optional<String> findNote(PhysicalNode node) {
+        return switch (node.operator()) {
+            case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(node));
             case PhysicalOperator.Exchange exchange
             when exchange.slicing() != null && exchange.slicing().column() == null && exchange.order() == null ->
                 Optional.of("reason: a few tasks read most rows, and the others take over their work");
             case PhysicalOperator.Exchange exchange ->
-                Optional.of("reason: the input has " + describeDistribution(index + 1)
+                Optional.of("reason: the input has " + describeInputs(node)
                         + (exchange.routing() == null && exchange.slicing() == null
                                 ? " and lacks only the order, so no row changes task"
                                 : "")
-                        + (exchangeCountsByChannel.getOrDefault(
-                                                exchange.createChannelKey(
-                                                        path.get(index).getOnlyInputId()),
-                                                0)
-                                        > 1
+                        + (exchangeCountsByChannel.getOrDefault(exchange.createChannelKey(node.getOnlyInputId()), 0) > 1
                                 ? "; rows are sent once for all exchanges with this routing"
                                 : ""));
             case PhysicalOperator.PaneAggregate pane ->
                 Optional.of(
                         pane.combining() ? "reason: rolls up the finer panes of another query" : "requires: nothing");
-            case PhysicalOperator.Over over -> describeRequirement(index, over.keys(), ", event order");
+            case PhysicalOperator.Over over -> describeRequirement(node, over.keys(), ", event order");
             case PhysicalOperator.WindowMerge merge ->
-                describeRequirement(index, new GroupKeys(merge.keys()).listColumns(), "");
-            case PhysicalOperator.RowNumber rowNumber -> describeRequirement(index, rowNumber.keys(), ", rank order");
-            case PhysicalOperator.Output output -> describeRequirement(index, output.keys(), ", result order");
-            case PhysicalOperator.RowWise _ -> Optional.empty();
+                describeRequirement(node, new GroupKeys(merge.keys()).listColumns(), "");
+            case PhysicalOperator.RowNumber rowNumber -> describeRequirement(node, rowNumber.keys(), ", rank order");
+            case PhysicalOperator.Output output -> describeRequirement(node, output.keys(), ", result order");
+            case PhysicalOperator.Join join -> describeRequirement(node, join.keys(), ", event order");
+            case PhysicalOperator.RowWise _, PhysicalOperator.Union _ -> Optional.empty();
         };
     }
 
-    private Optional<String> describeRequirement(int index, List<Expression> keys, String order) {
+    private Optional<String> describeRequirement(PhysicalNode node, List<Expression> keys, String order) {
         String grouping = keys.isEmpty() ? "one task" : "grouping by " + formatter.formatExpressions(keys);
-        return Optional.of("requires: " + grouping + order + "; satisfied by " + describeDistribution(index + 1));
+        return Optional.of("requires: " + grouping + order + "; satisfied by " + describeInputs(node));
     }
 
-    /** Describes the last routing that the output of the node at {@code index} has passed. */
-    private String describeDistribution(int index) {
-        for (PhysicalNode node : path.subList(index, path.size())) {
-            if (node.operator() instanceof PhysicalOperator.Exchange exchange && exchange.slicing() != null) {
-                return (exchange.slicing().column() == null ? "" : "partitioning by key, with split keys as ")
-                        + "time slices in task order";
-            }
-            Routing routing = switch (node.operator()) {
-                case PhysicalOperator.Exchange exchange -> exchange.routing();
-                case PhysicalOperator.PaneAggregate pane -> pane.owner();
-                case PhysicalOperator.Scan scan ->
-                    StreamProperties.ofSource(scan.table()).routing();
-                case PhysicalOperator.RowWise _,
-                        PhysicalOperator.Over _,
-                        PhysicalOperator.WindowMerge _,
-                        PhysicalOperator.RowNumber _,
-                        PhysicalOperator.Output _ -> null;
-            };
-            if (routing != null) {
-                return "partitioning " + formatter.formatRouting(routing);
-            }
+    private String describeInputs(PhysicalNode node) {
+        return listInputs(node).stream()
+                .map(this::describeDistribution)
+                .distinct()
+                .collect(Collectors.joining(" and "));
+    }
+
+    /** Describes the last routing that the output of {@code node} has passed. */
+    private String describeDistribution(PhysicalNode node) {
+        if (node.operator() instanceof PhysicalOperator.Exchange exchange && exchange.slicing() != null) {
+            return (exchange.slicing().column() == null ? "" : "partitioning by key, with split keys as ")
+                    + "time slices in task order";
         }
-        return "arbitrary partitioning";
+        Routing routing = switch (node.operator()) {
+            case PhysicalOperator.Exchange exchange -> exchange.routing();
+            case PhysicalOperator.PaneAggregate pane -> pane.owner();
+            case PhysicalOperator.Scan scan ->
+                StreamProperties.ofSource(scan.table()).routing();
+            default -> null;
+        };
+        if (routing != null) {
+            return "partitioning " + formatter.formatRouting(routing);
+        }
+        return node.inputIds().isEmpty() ? "arbitrary partitioning" : describeInputs(node);
     }
 
-    private int countQueries(PhysicalNode node) {
-        return queryCountsByNodeId.getOrDefault(node.id(), 0);
+    private List<PhysicalNode> listInputs(PhysicalNode node) {
+        return node.inputIds().stream()
+                .map(id -> Objects.requireNonNull(nodesById.get(id)))
+                .toList();
+    }
+
+    private Set<Integer> getQueryIds(String nodeId) {
+        return queryIdsByNodeId.computeIfAbsent(nodeId, _ -> new HashSet<>());
     }
 }

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node of the plan under construction. Adding an operator that a node already feeds returns the existing child. */
 final class PlanNode {
-    private static final String SCAN_ID = "scan";
 
     private final String id;
 
@@ -28,14 +27,34 @@ final class PlanNode {
     private final Map<String, PlanNode> children = new LinkedHashMap<>();
     private final List<PlanNode> exchanges = new ArrayList<>();
 
+    /** The inputs of a join or a union, which is the child of none of them. */
+    private List<PlanNode> combinedInputs = List.of();
+
+    private boolean scan;
+    private boolean feedsCombination;
+
+    /** The node that produces these rows in the finished plan, where a filter may precede its exchange. */
+    private String outputId;
+
     private PlanNode(String id, Supplier<PhysicalOperator> operator, StreamProperties provided) {
         this.id = id;
+        outputId = id;
         this.operator = operator;
         this.provided = provided;
     }
 
-    static PlanNode createScan(StreamTable table) {
-        return new PlanNode(SCAN_ID, () -> new PhysicalOperator.Scan(table), StreamProperties.ofSource(table));
+    static PlanNode createScan(String id, StreamTable table) {
+        PlanNode node = new PlanNode(id, () -> new PhysicalOperator.Scan(table), StreamProperties.ofSource(table));
+        node.scan = true;
+        return node;
+    }
+
+    static PlanNode createCombination(
+            String id, List<PlanNode> inputs, Supplier<PhysicalOperator> operator, StreamProperties provided) {
+        PlanNode node = new PlanNode(id, operator, provided);
+        node.combinedInputs = inputs;
+        inputs.forEach(input -> input.feedsCombination = true);
+        return node;
     }
 
     String getId() {
@@ -95,7 +114,7 @@ final class PlanNode {
      * possible, so that one exchange serves all filters.
      */
     PlanNode addRoutedPipeline(RowPipeline pipeline, Segment.Input required) {
-        boolean exchangeFirst = id.equals(SCAN_ID)
+        boolean exchangeFirst = scan
                 && !(required.placement() instanceof Routing.ToSingle)
                 && pipeline.canEvaluateOnInput(
                         required.order() == null ? required.placement().keys() : required.keys());
@@ -104,9 +123,9 @@ final class PlanNode {
                 : addPipeline(pipeline).reuseExchange(required);
     }
 
-    /** Appends this tree in preorder. */
+    /** Appends the tree of this scan, join or union in preorder. The trees that hold its inputs must precede it. */
     void collectNodes(List<PhysicalNode> nodes) {
-        collectNodes(List.of(), /* sharesChannel= */ false, nodes);
+        collectNodes(combinedInputs.stream().map(input -> input.outputId).toList(), /* sharesChannel= */ false, nodes);
     }
 
     private void collectNodes(List<String> inputIds, boolean sharesChannel, List<PhysicalNode> nodes) {
@@ -114,11 +133,12 @@ final class PlanNode {
         List<String> currentInputIds = inputIds;
         Collection<PlanNode> consumers = children.values();
         // A filter that is the only consumer of an exchange shares nothing by following it.
-        if (built instanceof Exchange && !sharesChannel && consumers.size() == 1) {
+        if (built instanceof Exchange && !sharesChannel && !feedsCombination && consumers.size() == 1) {
             PlanNode consumer = consumers.iterator().next();
             if (consumer.operator.get() instanceof PhysicalOperator.Filter filter) {
                 nodes.add(new PhysicalNode(consumer.id, inputIds, filter));
                 currentInputIds = List.of(consumer.id);
+                consumer.outputId = id;
                 consumers = consumer.children.values();
             }
         }

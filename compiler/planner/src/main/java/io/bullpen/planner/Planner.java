@@ -31,7 +31,12 @@ public final class Planner {
 
     /** Returns the shared plan of {@code queries}, which all read {@code table}. Their order has no effect. */
     public static PhysicalPlan buildPlan(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {
-        return PlanBuilder.buildPlan(table, queries, choices);
+        return buildPlan(List.of(table), queries, choices);
+    }
+
+    /** Returns the shared plan of {@code queries}. Its scans are those of {@code tables} in order, and then of any other stream that is read. */
+    public static PhysicalPlan buildPlan(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {
+        return PlanBuilder.buildPlan(tables, queries, choices);
     }
 
     /** Returns the plan that {@code queries} have before any statistics are known. */

@@ -39,7 +39,7 @@ public record PlanningContext(
     }
 
     PhysicalPlan buildPlan() {
-        return PlanBuilder.buildPlan(table, running, choices);
+        return PlanBuilder.buildPlan(List.of(table), running, choices);
     }
 
     double estimateNanosPerEvent() {

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites one query into canonical {@link Segment}s, in which equal work has equal names in every query. */
 final class QueryNormalizer {
     private final StandingQuery query;
+    private final StreamTable table;
+    private final ColumnPruner pruner;
     private final List<Segment> segments = new ArrayList<>();
     private final Set<ColumnReference> fallibleColumns = new HashSet<>();
     private final Set<LookupJoin> appliedJoins = new HashSet<>();
@@ -57,9 +59,10 @@ final class QueryNormalizer {
 
     private List<Expression> resultKeys = List.of();
 
-    private QueryNormalizer(StandingQuery query) {
+    private QueryNormalizer(StandingQuery query, StreamTable table, ColumnPruner pruner) {
         this.query = query;
-        StreamTable table = query.plan().findStream();
+        this.table = table;
+        this.pruner = pruner;
         int cohort = Objects.requireNonNullElse(query.namingCohort(), query.cohort());
         inputName = cohort == StandingQuery.PRIMARY_COHORT
                 ? table.name()
@@ -70,10 +73,18 @@ final class QueryNormalizer {
 
     /** Returns the segments from the scan to the output. */
     static List<Segment> normalizeQuery(StandingQuery query) {
-        QueryNormalizer normalizer = new QueryNormalizer(query);
-        query.plan().listNodes().forEach(normalizer::addNode);
+        QueryNormalizer normalizer = normalizeNode(query, query.plan().root(), new ColumnPruner());
         normalizer.addResult();
-        return List.copyOf(normalizer.segments);
+        return normalizer.pruner.pruneSegments(normalizer.segments);
+    }
+
+    /** Returns a normalizer to which {@code node} and its inputs have been added. */
+    private static QueryNormalizer normalizeNode(StandingQuery query, LogicalNode node, ColumnPruner pruner) {
+        QueryNormalizer normalizer = node.getInputs().size() == 1
+                ? normalizeNode(query, node.getInputs().getFirst(), pruner)
+                : new QueryNormalizer(query, node.findStream(), pruner);
+        normalizer.addNode(node);
+        return normalizer;
     }
 
     static List<Expression> listArguments(List<AggregateCall> calls) {
@@ -91,7 +102,44 @@ final class QueryNormalizer {
             case LogicalNode.Over over -> addOver(over);
             case LogicalNode.WindowAggregate aggregate -> addAggregate(aggregate);
             case LogicalNode.WindowTopN topN -> addTopN(topN);
+            case LogicalNode.Union union ->
+                continueAfter(new UnionNormalizer(union.inputs().stream()
+                                .map(this::normalizeBranch)
+                                .toList())
+                        .normalizeUnion(new ColumnBindings(pruner::markRead), this::deriveStateId));
+            case LogicalNode.StreamJoin join ->
+                continueAfter(new JoinNormalizer(
+                                join, normalizeBranch(join.left()), normalizeBranch(join.right()), query.startNanos())
+                        .normalizeJoin(new ColumnBindings(pruner::markRead), this::deriveStateId));
         }
+    }
+
+    /** In a branch, a window has partial aggregates, and any other operator gets its rows by the whole key. */
+    private NormalizedRows normalizeBranch(LogicalNode node) {
+        QueryNormalizer branch =
+                normalizeNode(query.withStrategy(Strategy.TWO_PHASE).withPlacement(Placement.DEFAULT), node, pruner);
+        return new NormalizedRows(
+                branch.table,
+                branch.segments,
+                branch.pipeline,
+                branch.inputName,
+                branch.bindings,
+                branch.fallibleColumns,
+                branch.provided,
+                branch.eventTieBreakers,
+                branch.resultKeys);
+    }
+
+    private void continueAfter(NormalizedRows rows) {
+        segments.addAll(rows.segments());
+        pipeline = rows.pipeline();
+        inputName = rows.name();
+        scope = rows.name();
+        bindings = rows.bindings();
+        fallibleColumns.addAll(rows.fallibleColumns());
+        provided = rows.provided();
+        eventTieBreakers = rows.tieBreakers();
+        resultKeys = rows.keys();
     }
 
     private void addFilter(Expression predicate) {
@@ -105,21 +153,17 @@ final class QueryNormalizer {
     }
 
     private void addErrorFilter(List<Expression> keys, List<Expression> arguments) {
-        List<Expression> fallible = Stream.concat(keys.stream(), arguments.stream())
-                .filter(expression -> Expressions.canFail(expression, fallibleColumns))
-                .toList();
-        if (!fallible.isEmpty()) {
-            pipeline = pipeline.addFallibleOperator(new PhysicalOperator.ErrorFilter(Digest.sortCanonically(fallible)));
-        }
+        pipeline = pipeline.addErrorFilter(Stream.concat(keys.stream(), arguments.stream()), fallibleColumns);
     }
 
     private void addJoin(LogicalNode.LookupJoin logical) {
-        ReferenceTable table = logical.table();
+        ReferenceTable reference = logical.table();
         List<Expression> keys = bindings.resolveExpressions(logical.keys());
-        List<String> names = table.columns().stream()
-                .map(column -> Digest.createName("lookup", scope, table.name(), keys, logical.outer(), column.name()))
+        List<String> names = reference.columns().stream()
+                .map(column ->
+                        Digest.createName("lookup", scope, reference.name(), keys, logical.outer(), column.name()))
                 .toList();
-        LookupJoin join = new LookupJoin(table, keys, names, logical.outer());
+        LookupJoin join = new LookupJoin(reference, keys, names, logical.outer());
         if (appliedJoins.add(join)) {
             addErrorFilter(keys, List.of());
             pipeline = pipeline.addJoin(join);
@@ -147,8 +191,8 @@ final class QueryNormalizer {
                     bindCall(call.aggregate(), Digest.createName("frame", inputName, call, query.startNanos()));
             startedCalls.add(new StartedCall(new OverCall(named, call.frame(), call.alpha()), query.startNanos()));
         }
-        segments.add(
-                new Segment.Over(input, deriveStateId(), startedCalls, sliced, RequiredHistory.boundKeyLifetime(over)));
+        segments.add(new Segment.Over(
+                input, deriveStateId(inputName), startedCalls, sliced, RequiredHistory.boundKeyLifetime(over)));
     }
 
     private void addAggregate(LogicalNode.WindowAggregate aggregate) {
@@ -165,20 +209,20 @@ final class QueryNormalizer {
                 bindColumn(aggregate.windowStart(), "window_start"), bindColumn(aggregate.windowEnd(), "window_end"));
         List<AggregateCall> namedCalls = new ArrayList<>();
         calls.forEach(call -> namedCalls.add(bindCall(call, Digest.createName("aggregate", scope, call))));
-        segments.add(
-                new Segment.Aggregate(input, deriveStateId(), aggregate.window(), keys, bounds, namedCalls, twoPhase));
+        segments.add(new Segment.Aggregate(
+                input, deriveStateId(inputName), aggregate.window(), keys, bounds, namedCalls, twoPhase));
         scope = inputName;
         if (query.startNanos() != Long.MIN_VALUE) {
             addComparison(
                     ScalarFunction.GREATER_OR_EQUAL,
                     bounds.start(),
-                    Literal.of(query.startNanos(), PhysicalOperator.TIME.type()));
+                    Literal.of(query.startNanos() + aggregate.getDelayNanos(), PhysicalOperator.TIME.type()));
         }
     }
 
     /** A resumed query has the column names of its earlier cohort, but must not share that cohort's operators. */
-    private String deriveStateId() {
-        return query.namingCohort() == null ? inputName : Digest.createName("resumed", inputName, query.cohort());
+    private String deriveStateId(String name) {
+        return query.namingCohort() == null ? name : Digest.createName("resumed", name, query.cohort());
     }
 
     /** Rewrites everything that outlives an aggregation in terms of its key columns. */
@@ -212,7 +256,10 @@ final class QueryNormalizer {
                 .<Expression>map(NamedExpression::toReference)
                 .toList());
         // The last keyed operator defines the result key and leaves each key's rows in result order.
-        Segment.Input input = segments.isEmpty()
+        boolean needsOrder = segments.isEmpty()
+                || (segments.getLast() instanceof Segment.Combination last
+                        && last.operator() instanceof PhysicalOperator.Union);
+        Segment.Input input = needsOrder
                 ? finishInput(List.of(), List.of(), eventTieBreakers)
                 : new Segment.Input(pipeline, resultKeys, Objects.requireNonNull(provided.routing()), null);
         segments.add(new Segment.Result(input, new PhysicalOperator.Output(query, resultKeys, columns)));

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,6 +63,26 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
         return new RowPipeline(concatenateLists(listOperators(), List.of(operator)), List.of(), List.of());
     }
 
+    /** Removes the rows with an error in {@code expressions}, given that {@code fallibleColumns} may hold one. */
+    RowPipeline addErrorFilter(Stream<Expression> expressions, Set<ColumnReference> fallibleColumns) {
+        List<Expression> fallible = expressions
+                .filter(expression -> Expressions.canFail(expression, fallibleColumns))
+                .toList();
+        return fallible.isEmpty()
+                ? this
+                : addFallibleOperator(new PhysicalOperator.ErrorFilter(Digest.sortCanonically(fallible)));
+    }
+
+    List<Expression> listExpressions() {
+        return listOperators().stream()
+                .flatMap(operator -> switch (operator) {
+                    case Filter filter -> Stream.of(filter.predicate());
+                    case LookupJoin join -> join.keys().stream();
+                    default -> ((PhysicalOperator.ErrorFilter) operator).expressions().stream();
+                })
+                .toList();
+    }
+
     /** Returns the operators, with each conjunct before every join that it does not need. */
     List<PhysicalOperator> listOperators() {
         List<PhysicalOperator> reversed = new ArrayList<>();
@@ -99,6 +120,11 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
                             constants.putIfAbsent(list.operand(), list.values().getFirst()));
         }
         return constants;
+    }
+
+    /** Separates everything that cannot fail and that {@code keys} do not need. */
+    Split splitInfallibleOperators(List<Expression> keys) {
+        return splitOperators(findJoinsReadBy(keys).isEmpty() ? joins : List.of(), conjuncts);
     }
 
     /** Separates the conjuncts that keep either all rows of a key or none, at all times. */

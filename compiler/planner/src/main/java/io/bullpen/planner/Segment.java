@@ -8,6 +8,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
 import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,19 @@ sealed interface Segment {
 
     /** Ends in the numbering of window results, of which the next segment removes those above {@code limit}. */
     record Rank(Input input, ColumnReference rank, int limit) implements Segment {}
+
+    /** Is the first segment of a query or a branch, and ends in a join or a union with one input per branch. */
+    record Combination(
+            List<Branch> branches, String stateId, PhysicalOperator.Combining operator, StreamProperties provided)
+            implements Segment {
+        @Override
+        public Input input() {
+            return branches.getFirst().input();
+        }
+    }
+
+    /** The {@code segments} from a scan of {@code table} to an {@code input}, of which a union uses only the pipeline. */
+    record Branch(StreamTable table, List<Segment> segments, Input input) {}
 
     /** Ends in the query's output. */
     record Result(Input input, PhysicalOperator.Output output) implements Segment {}

@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.data.Column;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Frame;
@@ -12,6 +13,7 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +35,12 @@ final class SlicePlanner {
 
     private static final String OWNER_SUFFIX = "$owner";
 
-    private final StreamTable table;
     private final List<KeySplit> splits;
     private final Map<String, List<PhysicalNode>> consumersByNodeId;
     private final Map<String, PhysicalNode> resultsById = new LinkedHashMap<>();
+
+    /** By the IDs of a join or a union and of its input, the distribution of that input if it is sliced. */
+    private final Map<List<String>, SlicedRows> slicedInputs = new HashMap<>();
 
     /**
      * How the rows that enter a node are distributed.
@@ -47,21 +51,45 @@ final class SlicePlanner {
      */
     private record SlicedRows(Slicing slicing, @Nullable Routing owner, boolean acceptsOver, boolean hasBoundaries) {}
 
-    private SlicePlanner(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
-        this.table = table;
+    private SlicePlanner(List<PhysicalNode> nodes, List<KeySplit> splits) {
         this.splits = splits;
         consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
     }
 
-    static List<PhysicalNode> applySplits(StreamTable table, List<PhysicalNode> nodes, List<KeySplit> splits) {
-        SlicePlanner planner = new SlicePlanner(table, nodes, splits);
-        planner.addSourceNode(nodes.getFirst());
+    static List<PhysicalNode> applySplits(List<PhysicalNode> nodes, List<KeySplit> splits) {
+        List<StreamTable> tables = new PhysicalPlan(nodes).listStreams();
+        SlicePlanner planner = new SlicePlanner(
+                nodes,
+                splits.stream()
+                        .filter(split -> hasOneType(split.column(), tables))
+                        .toList());
+        for (PhysicalNode node : nodes) {
+            if (node.operator() instanceof PhysicalOperator.Scan scan) {
+                planner.addSourceNode(node, scan.table());
+            } else if (node.operator() instanceof PhysicalOperator.Combining) {
+                planner.addCombination(node);
+            }
+        }
         List<PhysicalNode> sliced = List.copyOf(planner.resultsById.values());
         return splits.stream()
-                .filter(split -> split.splitsSource() && table.partitioning() == null && nodes.size() > 1)
+                .filter(split -> split.splitsSource()
+                        && tables.size() == 1
+                        && tables.getFirst().partitioning() == null
+                        && nodes.size() > 1)
                 .findFirst()
                 .map(split -> splitSource(sliced, split))
                 .orElse(sliced);
+    }
+
+    /** A split names no stream, and its values can be parsed only as the type of the column from which they were sampled. */
+    private static boolean hasOneType(String columnName, List<StreamTable> tables) {
+        return tables.stream()
+                        .flatMap(table -> table.columns().stream())
+                        .filter(column -> column.name().equals(columnName))
+                        .map(Column::type)
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     /** The consumers of a scan without a declared partitioning accept rows in any task. */
@@ -73,9 +101,9 @@ final class SlicePlanner {
                         Stream.of(nodes.getFirst(), exchange),
                         nodes.stream()
                                 .skip(1)
-                                .map(node -> node.inputIds().equals(scanIds)
-                                        ? node.withInputs(List.of(exchange.id()))
-                                        : node))
+                                .map(node -> node.withInputs(node.inputIds().stream()
+                                        .map(id -> scanIds.contains(id) ? exchange.id() : id)
+                                        .toList())))
                 .toList();
     }
 
@@ -96,18 +124,31 @@ final class SlicePlanner {
     }
 
     /** Adds a subtree whose input is source rows in the task that read them. */
-    private void addSourceNode(PhysicalNode node) {
+    private void addSourceNode(PhysicalNode node, StreamTable table) {
         if (node.operator() instanceof Exchange exchange) {
-            addSourceExchange(node, exchange);
+            addSourceExchange(node, exchange, table);
         } else if (node.operator() instanceof PhysicalOperator.PaneAggregate) {
             addUnchanged(node);
-        } else {
+        } else if (!(node.operator() instanceof PhysicalOperator.Combining)) {
             resultsById.put(node.id(), node);
-            getConsumers(node.id()).forEach(this::addSourceNode);
+            getConsumers(node.id()).forEach(consumer -> addSourceNode(consumer, table));
         }
     }
 
-    private void addSourceExchange(PhysicalNode node, Exchange exchange) {
+    /** Adds a join or a union, which the subtrees of its inputs omit, and its own subtree. */
+    private void addCombination(PhysicalNode node) {
+        List<String> inputIds = new ArrayList<>();
+        for (String inputId : node.inputIds()) {
+            SlicedRows rows = slicedInputs.get(List.of(node.id(), inputId));
+            var order = node.operator() instanceof PhysicalOperator.Join join
+                    ? new PhysicalOperator.MergeOrder(join.listInputKeys(inputIds.size()), List.of())
+                    : null;
+            inputIds.add(rows == null ? inputId : addExchange(inputId, new Exchange(rows.owner(), order)));
+        }
+        addUnchanged(node.withInputs(inputIds));
+    }
+
+    private void addSourceExchange(PhysicalNode node, Exchange exchange, StreamTable table) {
         Routing owner = exchange.routing() != null
                 ? exchange.routing()
                 : StreamProperties.ofSource(table).routing();
@@ -178,7 +219,10 @@ final class SlicePlanner {
         return getConsumers(node.id()).stream()
                 .anyMatch(consumer -> condition.test(consumer.operator())
                         || switch (consumer.operator()) {
-                            case Exchange _, PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> false;
+                            case Exchange _,
+                                    PhysicalOperator.Over _,
+                                    PhysicalOperator.WindowMerge _,
+                                    PhysicalOperator.Combining _ -> false;
                             case PhysicalOperator.Scan _,
                                     PhysicalOperator.RowWise _,
                                     PhysicalOperator.PaneAggregate _,
@@ -217,6 +261,7 @@ final class SlicePlanner {
                     Routing owner = new GroupKeys(pane.keys()).translateRouting(Objects.requireNonNull(rows.owner()));
                     addUnchanged(node.withOperator(pane.withOwner(owner)));
                 }
+                case PhysicalOperator.Combining _ -> slicedInputs.put(List.of(node.id(), input.id()), rows);
                 case PhysicalOperator.WindowMerge merge ->
                     addAfterExchange(node, new Exchange(merge.placement(), null));
                 case Exchange exchange ->
@@ -251,14 +296,20 @@ final class SlicePlanner {
     }
 
     private void addAfterExchange(PhysicalNode node, Exchange exchange) {
-        String exchangeId = Digest.createName("owner", node.getOnlyInputId(), exchange);
-        resultsById.putIfAbsent(exchangeId, new PhysicalNode(exchangeId, node.inputIds(), exchange));
-        addUnchanged(node.withInputs(List.of(exchangeId)));
+        addUnchanged(node.withInputs(List.of(addExchange(node.getOnlyInputId(), exchange))));
+    }
+
+    private String addExchange(String inputId, Exchange exchange) {
+        String exchangeId = Digest.createName("owner", inputId, exchange);
+        resultsById.putIfAbsent(exchangeId, new PhysicalNode(exchangeId, List.of(inputId), exchange));
+        return exchangeId;
     }
 
     private void addUnchanged(PhysicalNode node) {
         resultsById.put(node.id(), node);
-        getConsumers(node.id()).forEach(this::addUnchanged);
+        getConsumers(node.id()).stream()
+                .filter(consumer -> !(consumer.operator() instanceof PhysicalOperator.Combining))
+                .forEach(this::addUnchanged);
     }
 
     private List<PhysicalNode> getConsumers(String nodeId) {

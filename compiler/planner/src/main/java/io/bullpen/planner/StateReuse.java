@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides whether a new definition of a query can continue from the state of the old one. */
 public final class StateReuse {
@@ -53,7 +54,13 @@ public final class StateReuse {
             switch (node.operator()) {
                 case PhysicalOperator.Over over -> callsByNodeId.put(node.id(), over.calls());
                 case PhysicalOperator.WindowMerge merge -> callsByNodeId.put(node.id(), merge.calls());
+                case PhysicalOperator.Join join ->
+                    callsByNodeId.put(
+                            node.id(),
+                            Stream.concat(join.inputColumns().stream().flatMap(List::stream), Stream.of(join.range()))
+                                    .toList());
                 case PhysicalOperator.Scan _,
+                        PhysicalOperator.Union _,
                         PhysicalOperator.RowWise _,
                         PhysicalOperator.Exchange _,
                         PhysicalOperator.PaneAggregate _,

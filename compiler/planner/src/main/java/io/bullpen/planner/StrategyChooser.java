@@ -58,6 +58,11 @@ final class StrategyChooser {
 
     /** Returns why {@code strategy} cannot apply, if it cannot. */
     Optional<String> findObstacle(Strategy strategy) {
+        if (segment instanceof Segment.Combination) {
+            return strategy == Strategy.KEY
+                    ? Optional.empty()
+                    : Optional.of("each operator of a query with several inputs is placed by its own keys");
+        }
         String obstacle = switch (strategy) {
             case KEY ->
                 segment.input().keys().isEmpty() ? "the query has no PARTITION BY or GROUP BY key to route by" : null;
@@ -69,7 +74,7 @@ final class StrategyChooser {
                 switch (segment) {
                     case Segment.Over over ->
                         SlicePlanner.findObstacle(over.calls()).orElse(null);
-                    case Segment.Result _ -> null;
+                    case Segment.Result _, Segment.Combination _ -> null;
                     case Segment.Aggregate _, Segment.Rank _ ->
                         "a window needs no event order, and its partial aggregates already divide a key among tasks";
                 };
@@ -137,6 +142,9 @@ final class StrategyChooser {
                 .map(Partitioning::of)
                 .toList();
         defaults.forEach(partitioning -> addEstimate(totals, reduced, partitioning));
+        if (segment instanceof Segment.Combination) {
+            return totals;
+        }
         for (List<Integer> keyIndexes : listOtherRoutingKeys()) {
             Placement placement = new Placement(keyIndexes, KeyGroups.COUNT);
             defaults.stream()

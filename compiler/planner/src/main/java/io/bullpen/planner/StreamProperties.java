@@ -29,6 +29,17 @@ record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
                 new Routing.BySourcePartition(new ColumnReference(column.name(), column.type()), partitioning), null);
     }
 
+    /** Returns true if the two routings map equal values of their keys to the same key group. */
+    static boolean areAlike(Routing first, Routing second) {
+        if (first instanceof Routing.BySourcePartition one && second instanceof Routing.BySourcePartition other) {
+            return one.partitioning().partitioner() == other.partitioning().partitioner()
+                    && one.partitioning().partitionCount()
+                            == other.partitioning().partitionCount();
+        }
+        return first.keys().size() == second.keys().size()
+                && first.withKeys(second.keys()).equals(second);
+    }
+
     /** Returns the routing if it already brings rows with equal {@code keys} to one task. */
     Optional<Routing> findGrouping(Collection<Expression> keys) {
         return Optional.ofNullable(routing).filter(provided -> keys.containsAll(provided.keys()));

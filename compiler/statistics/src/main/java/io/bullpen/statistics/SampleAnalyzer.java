@@ -85,6 +85,7 @@ public final class SampleAnalyzer {
                         lookupTables.computeIfAbsent(
                                 join.table(), table -> new LookupTable(table, referenceRows.apply(table))));
             case PhysicalOperator.Scan _,
+                    PhysicalOperator.Combining _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
                     PhysicalOperator.Over _,

@@ -34,6 +34,11 @@ public interface StatefulOperator extends Operator {
         return false;
     }
 
+    /** Returns the time of the first result that stored rows yield without further input, apart from those of windows. */
+    default long getPendingNanos() {
+        return Long.MAX_VALUE;
+    }
+
     @Override
     long getRetainedBytes();
 

@@ -82,10 +82,17 @@ public record ReferenceExecutor(
 
     /** Runs the query over {@code rows}, which may be in any order. */
     public Result executeRows(List<EventRow> rows) {
+        return executeRows(Map.of(plan.findStream().name(), rows));
+    }
+
+    /** Runs the query over the rows of each stream, which may be in any order. */
+    public Result executeRows(Map<String, List<EventRow>> rowsByStream) {
         Result result = new Result(new ArrayList<>(), new LinkedHashMap<>(), new ArrayList<>());
         ReferenceQuery query = new ReferenceQuery(plan, startNanos, QueryEntry.NO_END, null);
         QueryTree tree = new QueryTree(List.of(query), references, Parallelism.CALLING_THREAD);
-        List<EventRow> orderedRows = rows.stream().sorted(EventRow.EVENT_ORDER).toList();
+        Map<String, List<EventRow>> orderedRows = new HashMap<>(rowsByStream);
+        orderedRows.replaceAll(
+                (_, rows) -> rows.stream().sorted(EventRow.EVENT_ORDER).toList());
         collectOutput(tree.processRows(orderedRows, watermarkNanos).getFirst(), result);
         return result;
     }

@@ -174,6 +174,8 @@ public final class CostModel {
             case PhysicalOperator.Over over -> UPDATE_NANOS + over.calls().size() * FRAME_RESULT_NANOS;
             case PhysicalOperator.PaneAggregate pane -> pane.combining() ? PARTIAL_NANOS : UPDATE_NANOS;
             case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
+            case PhysicalOperator.Join _ -> JOIN_NANOS;
+            case PhysicalOperator.Union _ -> 0;
             case PhysicalOperator.Output _ -> ENCODE_NANOS;
         };
     }
@@ -206,6 +208,7 @@ public final class CostModel {
             case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
                 (inputRows + outputRows) * rowNanos;
             case PhysicalOperator.Scan _,
+                    PhysicalOperator.Combining _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> inputRows * rowNanos;

@@ -47,18 +47,36 @@ public final class RowEstimator {
                 .toList();
         RowEstimate source = new RowEstimate(
                 1, describeKeys(statistics.sample(), List.of()).busiestReaderShare(), true, statistics.sample(), null);
-        for (PhysicalNode node : plan.nodes()) {
-            estimatesByNodeId.put(
-                    node.id(), node.inputIds().isEmpty() ? source : estimateOutput(node.operator(), getInput(node)));
-        }
+        estimatesByNodeId.put(plan.nodes().getFirst().id(), source);
+        plan.nodes().stream()
+                .skip(1)
+                .forEach(node -> estimatesByNodeId.put(node.id(), estimateOutput(node.operator(), getInput(node))));
     }
 
     public RowEstimate getOutput(PhysicalNode node) {
         return Objects.requireNonNull(estimatesByNodeId.get(node.id()));
     }
 
+    /** The statistics describe the first scan. Any other stream is assumed to have its rate, and is described no further. */
     RowEstimate getInput(PhysicalNode node) {
-        return Objects.requireNonNull(estimatesByNodeId.get(node.getOnlyInputId()));
+        List<RowEstimate> inputs = node.inputIds().stream()
+                .map(id -> Objects.requireNonNull(estimatesByNodeId.get(id)))
+                .toList();
+        return inputs.size() == 1
+                ? inputs.getFirst()
+                : new RowEstimate(
+                        inputs.isEmpty()
+                                ? 1
+                                : inputs.stream()
+                                        .mapToDouble(RowEstimate::rowsPerEvent)
+                                        .sum(),
+                        inputs.stream()
+                                .mapToDouble(RowEstimate::busiestShare)
+                                .max()
+                                .orElse(1.0 / statistics.taskCount()),
+                        inputs.stream().allMatch(RowEstimate::atReaders),
+                        RowSample.NONE,
+                        null);
     }
 
     /** Returns the distinct {@code keys} in {@code spanNanos} of {@code rows}, counting each once per task that has it. */
@@ -90,7 +108,9 @@ public final class RowEstimator {
                         input,
                         1);
             case PhysicalOperator.WindowMerge merge -> applyMerge(merge.window(), input);
+            case PhysicalOperator.Join _ -> input.selectRows(0.5, RowSample.NONE);
             case PhysicalOperator.Scan _,
+                    PhysicalOperator.Union _,
                     PhysicalOperator.ErrorFilter _,
                     PhysicalOperator.RankFilter _,
                     PhysicalOperator.Over _,

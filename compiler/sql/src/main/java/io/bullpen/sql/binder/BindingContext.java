@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
@@ -30,15 +31,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one query share: its syntax, and the columns of its plan. */
 final class BindingContext {
+    private static final int MAX_SCAN_COUNT = 64;
+
     private final QuerySyntax syntax;
     private final Map<String, Boolean> nullabilityByColumn = new HashMap<>();
 
     /** Bounds that a window table function exposes, which have no value until GROUP BY replaces them. */
     private final Set<ColumnReference> ungroupedBounds = new HashSet<>();
 
+    /** Event times that are a window_time for some rows, and so up to 1 ms below the time of those rows. */
+    private final Set<Expression> inexactTimes = new HashSet<>();
+
     private final IdentityHashMap<SqlSelect, DistinctOn> distinctOnClauses = new IdentityHashMap<>();
     private final @Nullable Instant statementTime;
     private int generatedNameCount;
+    private int scanCount;
 
     BindingContext(QuerySyntax syntax, @Nullable Instant statementTime) {
         this.syntax = syntax;
@@ -58,6 +65,28 @@ final class BindingContext {
         return body instanceof SqlSelect select
                 ? distinctOnClauses.computeIfAbsent(select, _ -> DistinctOn.extractClause(select, order))
                 : null;
+    }
+
+    boolean isAsOfJoin(SqlJoin join) {
+        return syntax.getToken(join.getJoinTypeNode().getParserPosition()).matches("asof");
+    }
+
+    /** Bounds the size of the plan, in which each use of a common table expression is a copy. */
+    void countScan(SqlNode node) {
+        if (++scanCount > MAX_SCAN_COUNT) {
+            throw createError(
+                    node,
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "query reads streams more than %d times; split it".formatted(MAX_SCAN_COUNT));
+        }
+    }
+
+    void markInexactTime(Expression eventTime) {
+        inexactTimes.add(eventTime);
+    }
+
+    boolean hasInexactTime(Relation relation) {
+        return inexactTimes.contains(relation.eventTime());
     }
 
     QueryException createError(SqlNode node, SqlState state, String message) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Rewrites a query into the standard SQL that Calcite parses, with one token per line, so that a line number in
@@ -21,11 +22,13 @@ import java.util.Set;
  * <p>It quotes every word that is not one of our keywords, which frees the hundreds that Calcite reserves, such as
  * {@code open} and {@code value}. Type names become quoted identifiers, {@code x::t} becomes a CAST, and an interval
  * becomes a call of {@link #INTERVAL_FUNCTION} on its nanoseconds. {@code DISTINCT ON (keys)} becomes a first select
- * item that calls {@link #DISTINCT_ON_FUNCTION}.
+ * item that calls {@link #DISTINCT_ON_FUNCTION}. The keywords of an ASOF join get the token ASOF, and its TOLERANCE becomes
+ * an equality with {@link #TOLERANCE_NAME} in its condition.
  */
 final class DialectRewriter {
     static final String INTERVAL_FUNCTION = "$interval";
     static final String DISTINCT_ON_FUNCTION = "$distinct_on";
+    static final String TOLERANCE_NAME = "$tolerance";
 
     private static final int MAX_NESTING_DEPTH = 100;
     private static final int MAX_NUMBER_LENGTH = 100;
@@ -121,6 +124,15 @@ final class DialectRewriter {
             cursor.expectTokens("(");
             normalizeSymbol(
                     new Token(Token.Kind.WORD, DISTINCT_ON_FUNCTION, word.start(), next.end()), cursor.peekToken(-1));
+        } else if (word.matches("asof")
+                && !previous.matches("as")
+                && !previous.matches(".")
+                && Stream.of("join", "left", "inner").anyMatch(next::matches)) {
+            while (Stream.of("join", "left", "inner", "outer").anyMatch(cursor.peekToken()::matches)) {
+                lines.add(new Line(cursor.readToken().value(), word));
+            }
+        } else if (word.matches("tolerance") && followsOperand() && next.matches("interval")) {
+            lines.add(new Line("AND " + SqlScript.quoteIdentifier(TOLERANCE_NAME) + " =", word));
         } else if (word.matches("as") && isInCall("try_cast")) {
             lines.add(new Line(", " + readTypeName(), word));
         } else if (word.matches("in") && isInCall("position")) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinType;
@@ -60,7 +61,10 @@ final class JoinBinder {
                     join.getRight(), "this kind of join is not supported; use JOIN or LEFT JOIN, with ON or USING");
         }
         NameScope scope = context.locateErrors(
-                condition, () -> condition instanceof SqlNodeList names ? bindUsing(names) : bindOn(condition));
+                condition,
+                () -> condition instanceof SqlNodeList names
+                        ? bindUsing(input.scope(), tableScope, names, this::addEquality)
+                        : bindOn(condition));
         if (keysByColumn.size() < keyColumns.size()) {
             String key = table.primaryKeyIndexes().stream()
                     .map(table.columns()::get)
@@ -98,16 +102,20 @@ final class JoinBinder {
         return scope;
     }
 
-    /** Returns a scope in which the USING columns come first, and their copies in the table are hidden. */
-    private NameScope bindUsing(SqlNodeList names) {
+    /** Returns a scope in which the USING columns come first, and their copies on the right are hidden. */
+    static NameScope bindUsing(
+            NameScope leftScope,
+            NameScope rightScope,
+            SqlNodeList names,
+            BiConsumer<Expression, Expression> equalityConsumer) {
         List<NameScope.Field> common = new ArrayList<>();
         List<NameScope.Field> others =
-                new ArrayList<>(input.scope().appendFields(tableScope.fields()).fields());
+                new ArrayList<>(leftScope.appendFields(rightScope.fields()).fields());
         for (SqlNode name : names) {
-            NameScope.Field left = input.scope().resolveField((SqlIdentifier) name);
-            NameScope.Field right = tableScope.resolveField((SqlIdentifier) name);
+            NameScope.Field left = leftScope.resolveField((SqlIdentifier) name);
+            NameScope.Field right = rightScope.resolveField((SqlIdentifier) name);
             if (others.remove(left)) {
-                addEquality(left.expression(), right.expression());
+                equalityConsumer.accept(left.expression(), right.expression());
                 common.add(left);
                 others.set(
                         others.indexOf(right),

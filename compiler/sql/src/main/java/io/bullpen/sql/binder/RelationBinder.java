@@ -51,6 +51,11 @@ final class RelationBinder {
 
     /** Binds {@code node}, which lies within {@code depth} other relations. */
     Relation bindRelation(SqlNode node, int depth) {
+        return bindRelation(node, null, depth);
+    }
+
+    /** {@code where} is the clause that filters the rows of {@code node}. */
+    private Relation bindRelation(SqlNode node, @Nullable SqlNode where, int depth) {
         if (depth > MAX_DEPTH) {
             throw context.createError(
                     node,
@@ -61,7 +66,10 @@ final class RelationBinder {
             case SqlIdentifier name -> bindName(name, depth + 1);
             case SqlSelect select -> bindSelect(select, depth + 1);
             case SqlWith with -> bindWith(with, depth + 1);
-            case SqlJoin join -> bindJoin(join, depth + 1);
+            case SqlJoin join -> bindJoin(join, where, depth + 1);
+            case SqlCall call
+            when UnionBinder.isUnionAll(call) ->
+                UnionBinder.bindUnion(context, call, branch -> bindRelation(branch, depth + 1));
             case SqlCall call
             when call.getKind() == SqlKind.AS -> {
                 Relation relation = bindRelation(call.operand(0), depth + 1);
@@ -83,9 +91,7 @@ final class RelationBinder {
                         "a standing query or subquery has no ORDER BY or LIMIT; use ROW_NUMBER for the top rows of each window");
             default ->
                 throw context.createUnsupportedError(
-                        node,
-                        node.getKind()
-                                + " is not supported here; write a SELECT that reads one stream and joins reference tables");
+                        node, node.getKind() + " is not supported here; combine SELECTs with UNION ALL or a join");
         };
     }
 
@@ -93,7 +99,7 @@ final class RelationBinder {
         SqlNode from = select.getFrom();
         Relation input = from == null
                 ? buildScan(BoundedQuery.describeStoredRows(BoundedQuery.NO_TABLE, List.of()))
-                : bindRelation(from, depth);
+                : bindRelation(from, select.getWhere(), depth);
         return context.locateErrors(select, () -> new SelectBinder(context, select, input).bindSelect());
     }
 
@@ -119,6 +125,7 @@ final class RelationBinder {
             List<SqlNode> columnNames = Objects.requireNonNullElse(item.columnList, SqlNodeList.EMPTY);
             return relation.withScope(renameFields(relation.scope(), item.name, columnNames));
         }
+        context.countScan(name);
         return buildScan(
                 switch (resolveTable(name)) {
                     case StreamTable stream -> stream;
@@ -134,8 +141,8 @@ final class RelationBinder {
         return new Relation(ArrayBinder.buildRecordScan(table), scope, eventTime, null);
     }
 
-    private Relation bindJoin(SqlJoin join, int depth) {
-        Relation input = bindRelation(join.getLeft(), depth);
+    private Relation bindJoin(SqlJoin join, @Nullable SqlNode where, int depth) {
+        Relation input = bindRelation(join.getLeft(), where, depth);
         SqlNode right = SqlNodes.unwrapCall(join.getRight(), SqlKind.AS);
         if (right.getKind() == SqlKind.UNNEST) {
             return ArrayBinder.bindUnnest(
@@ -152,9 +159,16 @@ final class RelationBinder {
         if (!(SqlNodes.unwrapCall(right, SqlKind.SNAPSHOT) instanceof SqlIdentifier name
                 && findCommonTable(name) == null
                 && resolveTable(name) instanceof ReferenceTable table)) {
+            if (right instanceof SqlSnapshot) {
+                throw context.createUnsupportedError(
+                        right, "FOR SYSTEM_TIME AS OF applies to a reference table; use ASOF JOIN for a stream");
+            }
+            return StreamJoinBinder.bindJoin(context, join, input, () -> bindRelation(join.getRight(), depth), where);
+        }
+        if (context.isAsOfJoin(join)) {
             throw context.createUnsupportedError(
-                    right,
-                    "the right side of a join must name a reference table; write FROM stream JOIN reference_table");
+                    join.getJoinTypeNode(),
+                    "a reference table is always joined as of the event time; use JOIN or LEFT JOIN");
         }
         boolean outer = join.getJoinType() == JoinType.LEFT;
         NameScope scope = new NameScope(table.columns().stream()

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -27,11 +28,15 @@ final class SqlNodes {
 
     /** Returns the operands of nested calls of {@code kind}. It does not recurse, because a chain may be long. */
     static List<SqlNode> flattenCalls(SqlNode root, SqlKind kind) {
+        return flattenCalls(root, node -> node.getKind() == kind);
+    }
+
+    static List<SqlNode> flattenCalls(SqlNode root, Predicate<SqlNode> isNestedCall) {
         List<SqlNode> operands = new ArrayList<>();
         Deque<SqlNode> pending = new ArrayDeque<>(List.of(root));
         while (!pending.isEmpty()) {
             SqlNode node = pending.pop();
-            if (node.getKind() == kind) {
+            if (isNestedCall.test(node)) {
                 ((SqlCall) node).getOperandList().reversed().forEach(pending::push);
             } else {
                 operands.add(node);

@@ -13,6 +13,10 @@ record WindowColumns(Window window, ColumnReference start, ColumnReference end, 
                 ScalarFunction.SUBTRACT, end, Math.powExact(10L, 9 - end.type().precision()));
     }
 
+    boolean hasConstantSize() {
+        return window.kind() == Window.Kind.TUMBLE || window.kind() == Window.Kind.HOP;
+    }
+
     boolean isWindowColumn(Expression expression) {
         return expression.equals(start) || identifiesWindow(expression);
     }

@@ -6,4 +6,8 @@ import io.bullpen.data.Stored;
 public record SortKey(
         @Stored("expression") Expression expression,
         @Stored("descending") boolean descending,
-        @Stored("nullsFirst") boolean nullsFirst) {}
+        @Stored("nullsFirst") boolean nullsFirst) {
+    public SortKey withExpression(Expression newExpression) {
+        return new SortKey(newExpression, descending, nullsFirst);
+    }
+}

@@ -38,6 +38,16 @@ public sealed interface LogicalNode {
         return TimeRequirements.NONE;
     }
 
+    /** Returns the leftmost stream. */
+    default StreamTable findStream() {
+        return this instanceof Scan scan ? scan.table() : getInputs().getFirst().findStream();
+    }
+
+    /** Returns the most by which joins have moved the event time of a row that this node produces. */
+    default long getDelayNanos() {
+        return getInputs().stream().mapToLong(LogicalNode::getDelayNanos).max().orElse(0);
+    }
+
     /** Produces the accepted rows of {@code table}, under the table's column names. */
     @Stored("Scan")
     record Scan(@Stored("table") StreamTable table) implements LogicalNode {
@@ -195,6 +205,73 @@ public sealed interface LogicalNode {
         @Override
         public List<InputRequirements> getInputRequirements() {
             return List.of(new InputRequirements(keys, Order.SEQUENTIAL, order));
+        }
+    }
+
+    /** Produces the rows of all {@code inputs}, which have equal columns. Rows with equal times are in the order of the inputs. */
+    @Stored("Union")
+    record Union(@Stored("inputs") List<LogicalNode> inputs) implements LogicalNode {
+        @Override
+        public List<LogicalNode> getInputs() {
+            return inputs;
+        }
+
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> newInputs) {
+            return new Union(newInputs);
+        }
+
+        @Override
+        public TimeRequirements getTimeRequirements() {
+            return TimeRequirements.MERGED_INPUTS;
+        }
+    }
+
+    /**
+     * Produces the columns of both inputs for each pair of rows that has equal keys without a NULL, lies in {@code range} and
+     * satisfies {@code condition}. If {@code outer}, a left row without such a pair gets NULLs. A pair for which
+     * {@code condition} is an error is removed, and counts as a match.
+     *
+     * <p>A result of an inner interval join has the later time of its two rows. Any other has that of its left row plus the
+     * delay of {@code range}. Results with equal times are in the order of their left rows, and then of their right rows.
+     *
+     * @param condition TRUE unless this is an outer interval join
+     */
+    @Stored("StreamJoin")
+    record StreamJoin(
+            @Stored("left") LogicalNode left,
+            @Stored("right") LogicalNode right,
+            @Stored("leftKeys") List<Expression> leftKeys,
+            @Stored("rightKeys") List<Expression> rightKeys,
+            @Stored("range") JoinRange range,
+            @Stored("condition") Expression condition,
+            @Stored("outer") boolean outer)
+            implements LogicalNode {
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(left, right);
+        }
+
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new StreamJoin(inputs.getFirst(), inputs.getLast(), leftKeys, rightKeys, range, condition, outer);
+        }
+
+        @Override
+        public List<InputRequirements> getInputRequirements() {
+            return List.of(
+                    new InputRequirements(leftKeys, Order.SEQUENTIAL, List.of()),
+                    new InputRequirements(rightKeys, Order.SEQUENTIAL, List.of()));
+        }
+
+        @Override
+        public TimeRequirements getTimeRequirements() {
+            return TimeRequirements.MERGED_INPUTS;
+        }
+
+        @Override
+        public long getDelayNanos() {
+            return LogicalNode.super.getDelayNanos() + (outer || range.asOf() ? range.getDelayNanos() : 0);
         }
     }
 }

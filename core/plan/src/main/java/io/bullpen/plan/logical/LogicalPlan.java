@@ -7,11 +7,13 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * A complete query. Its result key is the keys of the last Over, WindowAggregate or WindowTopN node, whether or not
- * they are selected, and is empty if there is no such node.
+ * A complete query. Its result key is the keys of the last keyed node, whether or not they are selected. It is empty if
+ * there is no such node, or if a Union follows it.
  *
  * @param columns the names, types and nullability of the columns of {@code root}
  */
@@ -29,9 +31,17 @@ public record LogicalPlan(
         return listNodes().stream().filter(type::isInstance).map(type::cast).toList();
     }
 
-    /** Returns the leftmost stream. The query runs in its dataflow, and by default writes its format. */
+    /** Returns each stream once, in the order of their names. */
+    public List<StreamTable> getStreams() {
+        Map<String, StreamTable> tablesByName = new TreeMap<>();
+        listNodes(LogicalNode.Scan.class)
+                .forEach(scan -> tablesByName.put(scan.table().name(), scan.table()));
+        return List.copyOf(tablesByName.values());
+    }
+
+    /** Returns the leftmost stream, whose format the query writes by default. */
     public StreamTable findStream() {
-        return listNodes(LogicalNode.Scan.class).getFirst().table();
+        return root.findStream();
     }
 
     public List<ReferenceTable> listReferenceTables() {

@@ -58,7 +58,9 @@ public final class RequiredHistory {
                         .reduce(0, Math::max);
                 yield Math.min(frameNanos, boundKeyLifetime(over));
             }
+            case LogicalNode.StreamJoin join -> join.range().getRetentionNanos();
             case LogicalNode.Scan _,
+                    LogicalNode.Union _,
                     LogicalNode.Filter _,
                     LogicalNode.Project _,
                     LogicalNode.LookupJoin _,
@@ -100,6 +102,7 @@ public final class RequiredHistory {
                                 || aggregate.windowEnd().name().equals(name)
                         ? new WindowGrid(aggregate.window()).computeMaxLengthNanos()
                         : UNBOUNDED;
+            case LogicalNode.Union _, LogicalNode.StreamJoin _ -> UNBOUNDED;
             case LogicalNode.Filter _, LogicalNode.LookupJoin _, LogicalNode.Over _, LogicalNode.WindowTopN _ ->
                 boundColumnSpan(name, node.getInputs().getFirst());
         };

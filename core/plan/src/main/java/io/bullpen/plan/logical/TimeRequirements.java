@@ -10,19 +10,26 @@ import java.util.List;
  *
  * @param windows the windows at whose ends results become final, in the order in which rows pass them
  * @param frames the frames from which a result is computed for each row
+ * @param mergesInputs true if a node brings the rows of several inputs into one event order
  */
-public record TimeRequirements(List<Window> windows, List<Frame> frames) {
+public record TimeRequirements(List<Window> windows, List<Frame> frames, boolean mergesInputs) {
     public static final TimeRequirements NONE = new TimeRequirements(List.of(), List.of());
+    static final TimeRequirements MERGED_INPUTS = new TimeRequirements(List.of(), List.of(), true);
+
+    public TimeRequirements(List<Window> windows, List<Frame> frames) {
+        this(windows, frames, false);
+    }
 
     public static TimeRequirements combine(List<TimeRequirements> parts) {
         return new TimeRequirements(
                 parts.stream().flatMap(part -> part.windows.stream()).toList(),
-                parts.stream().flatMap(part -> part.frames.stream()).toList());
+                parts.stream().flatMap(part -> part.frames.stream()).toList(),
+                parts.stream().anyMatch(TimeRequirements::mergesInputs));
     }
 
     /** Returns true if a result depends on later rows with the same event time, which a step then must not separate. */
     public boolean requiresWholeTimestamps() {
-        return frames.stream().anyMatch(frame -> frame.unit() == Frame.Unit.RANGE);
+        return mergesInputs || frames.stream().anyMatch(frame -> frame.unit() == Frame.Unit.RANGE);
     }
 
     /** Returns true if a row is in several windows, so that the number of rows does not bound that of the results. */

@@ -4,15 +4,18 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,6 +174,62 @@ public sealed interface PhysicalOperator {
 
     /** Appends the 1-based index of a row among adjacent rows with equal time and {@code keys}. */
     record RowNumber(List<Expression> keys, ColumnReference rank) implements PhysicalOperator {}
+
+    /** Has several inputs, whose column names may collide, so it gives new names to all columns that it passes on. */
+    sealed interface Combining extends PhysicalOperator {
+        /** Is among the columns of each input. */
+        ColumnReference INPUT_INDEX = new ColumnReference("$input_index", SqlType.INT);
+
+        /** Returns, for each input, the columns that it supplies. */
+        List<List<NamedExpression>> inputColumns();
+
+        Combining withInputColumns(List<List<NamedExpression>> newInputColumns);
+    }
+
+    /** Passes on the rows of all inputs as they arrive. Each input supplies every column. */
+    record Union(List<List<NamedExpression>> inputColumns) implements Combining {
+        @Override
+        public Combining withInputColumns(List<List<NamedExpression>> newInputColumns) {
+            return new Union(newInputColumns);
+        }
+    }
+
+    /**
+     * Has the meaning of the logical stream join, but keeps a pair for which {@code condition} is an error. Requires the
+     * {@link MergeOrder} of {@code keys} in both inputs, and emits each key's results together and in order.
+     *
+     * @param keys the columns that both inputs supply
+     * @param placement where the state of a key lives; its expressions are among {@code keys}
+     */
+    record Join(
+            List<List<NamedExpression>> inputColumns,
+            List<Expression> keys,
+            JoinRange range,
+            Expression condition,
+            boolean outer,
+            Routing placement)
+            implements Combining {
+        public static final ColumnReference LEFT_TIME = new ColumnReference("$left_time", TIME.type());
+
+        /** Is NULL exactly if the left row has no match. */
+        public static final ColumnReference RIGHT_TIME = new ColumnReference("$right_time", TIME.type());
+
+        /** The nanoseconds from {@link #RIGHT_TIME} to {@link #LEFT_TIME}. */
+        public static final ColumnReference AGE = new ColumnReference("$age_nanos", SqlType.BIGINT);
+
+        @Override
+        public Combining withInputColumns(List<List<NamedExpression>> newInputColumns) {
+            return new Join(newInputColumns, keys, range, condition, outer, placement);
+        }
+
+        /** Returns {@code keys} as expressions over the input at {@code inputIndex}. */
+        public List<Expression> listInputKeys(int inputIndex) {
+            return Expressions.substituteAll(
+                    keys,
+                    inputColumns.get(inputIndex).stream()
+                            .collect(Collectors.toMap(NamedExpression::toReference, NamedExpression::expression)));
+        }
+    }
 
     /** Encodes result rows. Within a step, a result key's rows must be in result order by task index and arrival. */
     record Output(StandingQuery query, List<Expression> keys, List<Expression> columns) implements PhysicalOperator {}

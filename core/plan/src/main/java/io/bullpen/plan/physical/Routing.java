@@ -11,6 +11,15 @@ public sealed interface Routing {
     /** Returns the expressions on which the key group depends. */
     List<Expression> keys();
 
+    /** Returns the same function of {@code newKeys}, which have the types of {@link #keys}. */
+    default Routing withKeys(List<Expression> newKeys) {
+        return switch (this) {
+            case ByHash hash -> new ByHash(newKeys, hash.keyGroupCount(), hash.keyGroupOffset());
+            case BySourcePartition source -> new BySourcePartition(newKeys.getFirst(), source.partitioning());
+            case ToSingle single -> single;
+        };
+    }
+
     /** Returns the most tasks that can receive rows. */
     int getMaxParallelism();
 
@@ -35,10 +44,11 @@ public sealed interface Routing {
         }
     }
 
-    /** Routes to the reader of the source partition that holds {@code key}. */
+    /** Routes to the reader of the source partition that holds {@code key}, or of the first one if that is NULL. */
     record BySourcePartition(Expression key, SourcePartitioning partitioning) implements Routing {
         public int toKeyGroup(Vector keyValues, int row) {
-            return KeyGroups.getFirst(partitioning.computePartition(keyValues, row), partitioning.partitionCount());
+            return KeyGroups.getFirst(
+                    Math.max(0, partitioning.computePartition(keyValues, row)), partitioning.partitionCount());
         }
 
         @Override

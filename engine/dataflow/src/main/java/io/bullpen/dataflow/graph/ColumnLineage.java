@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.SequenceLayout;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
@@ -12,14 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What is known of the columns on the path from the scan to a node.
  *
- * @param computedColumns the results of frames and windows, which are the only columns that may hold an error
+ * @param computedColumns the results of frames, windows, joins and unions. Only they may hold an error, or be absent from the next plan.
  * @param partitionColumns the table's {@code 'partitioned-by'} column, under each name that it has as a group key
  * @param timeAlias the column that equals TIME; null after a window, whose rows have times of their own
+ * @param layout that of the rows' sequences, unless they are negative
  */
 record ColumnLineage(
         Set<ColumnReference> computedColumns,
         Set<Expression> partitionColumns,
-        @Nullable ColumnReference timeAlias) {
+        @Nullable ColumnReference timeAlias,
+        SequenceLayout layout) {
     boolean canFail(Expression expression) {
         return Expressions.canFail(expression, computedColumns);
     }
@@ -40,6 +43,12 @@ record ColumnLineage(
                 pane.keys().stream()
                         .filter(key -> partitionColumns.contains(key.expression()))
                         .forEach(key -> renamed.add(key.toReference()));
+            case PhysicalOperator.Combining combining -> {
+                combining
+                        .inputColumns()
+                        .forEach(columns -> columns.forEach(column -> computed.add(column.toReference())));
+                return new ColumnLineage(computed, Set.of(), null, layout);
+            }
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
@@ -50,6 +59,7 @@ record ColumnLineage(
         }
         computed.addAll(computedColumns);
         renamed.addAll(partitionColumns);
-        return new ColumnLineage(computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null);
+        return new ColumnLineage(
+                computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null, layout);
     }
 }

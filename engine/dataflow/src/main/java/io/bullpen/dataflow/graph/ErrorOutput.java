@@ -23,12 +23,12 @@ public final class ErrorOutput {
     private static final Json JSON = new Json();
 
     private final StandingQuery query;
-    private final SequenceLayout layout;
+
     private final OutputBuffers buffers;
 
     ErrorOutput(StandingQuery query, OutputBuffers buffers) {
         this.query = query;
-        layout = SequenceLayout.of(query.plan().findStream());
+
         this.buffers = buffers;
     }
 
@@ -37,13 +37,13 @@ public final class ErrorOutput {
     }
 
     /** Returns a listener that reports a row of {@code input} to each of {@code outputs}. */
-    static RowErrorListener bindListener(InputBinder input, List<ErrorOutput> outputs) {
+    static RowErrorListener bindListener(InputBinder input, SequenceLayout layout, List<ErrorOutput> outputs) {
         ColumnReader times = input.bind(PhysicalOperator.TIME);
         ColumnReader sequences = input.bind(PhysicalOperator.SEQUENCE);
         return (row, error) -> {
             Position position =
                     new Position(times.read().getWords()[row], sequences.read().getWords()[row]);
-            outputs.forEach(output -> output.writeError(position, error));
+            outputs.forEach(output -> output.writeError(position, layout, error));
         };
     }
 
@@ -56,7 +56,7 @@ public final class ErrorOutput {
                 .get("reason"));
     }
 
-    private void writeError(Position position, EvaluationError error) {
+    private void writeError(Position position, SequenceLayout layout, EvaluationError error) {
         boolean sourceRow = position.sequence() >= 0;
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("query", query.name());

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operator of each plan node. All tasks bind columns in plan order, so they agree on every exchange. */
@@ -40,7 +41,8 @@ final class GraphBuilder {
     private final int taskCount;
     private final GraphMemory memory;
     private final List<Operator> unmanagedOperators = new ArrayList<>();
-    private final SourceScan scan;
+    private final BufferPool pool;
+    private final List<SourceScan> scans = new ArrayList<>();
     private final StageList stages;
     private final RowCounter computedRows = new RowCounter();
     private final GraphProfiler profiler = new GraphProfiler();
@@ -86,21 +88,16 @@ final class GraphBuilder {
         stages = new StageList(taskCount);
         memory = new GraphMemory(pages, stages::flushExchanges);
         // A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
-        BufferPool pool = previous == null
-                ? new BufferPool()
-                : previous.scan().getOutput().getScope().getPool();
+        pool = previous == null ? new BufferPool() : previous.getPool();
         pool.discardFreeBuffers();
         pool.getStringResults().beginGraph(memory.getWorkingSetBytes());
-        scan = new SourceScan(((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table(), pool);
     }
 
     GraphParts buildGraph() {
 
         plan.nodes().reversed().forEach(this::collectErrorOutputs);
         plan.nodes().reversed().forEach(this::collectOverInput);
-        outputsByNodeId.put(plan.nodes().getFirst().id(), scan.getOutput());
-        profiler.addNode(plan.nodes().getFirst(), scan.getOutput(), () -> 0);
-        plan.nodes().stream().skip(1).forEach(this::addGuardedNode);
+        plan.nodes().forEach(this::addGuardedNode);
         if (previous != null) {
             previous.memory().releaseAll();
             previous.statefulNodes().values().stream()
@@ -113,7 +110,7 @@ final class GraphBuilder {
         return new GraphParts(
                 taskIndex,
                 taskCount,
-                scan,
+                scans,
                 stages.getStages(),
                 outputs,
                 computedRows,
@@ -141,6 +138,7 @@ final class GraphBuilder {
             case PhysicalOperator.RowWise _ -> overInputIds.contains(node.id());
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Exchange _,
+                    PhysicalOperator.Combining _,
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
                     PhysicalOperator.RowNumber _,
@@ -162,10 +160,36 @@ final class GraphBuilder {
     }
 
     private NodeOutput getInput(PhysicalNode node) {
+        if (node.operator() instanceof PhysicalOperator.Combining combining
+                && node.inputIds().size() > 1) {
+            List<NodeOutput> inputs = node.inputIds().stream()
+                    .map(id -> getInput(node.withInputs(List.of(id))))
+                    .toList();
+            int stageIndex =
+                    inputs.stream().mapToInt(NodeOutput::getStageIndex).max().orElseThrow();
+            return Union.uniteInputs(
+                    inputs.stream()
+                            .map(input -> delayRows(node, input, stageIndex))
+                            .toList(),
+                    combining);
+        }
         BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.getOnlyInputId());
         return boundaryStages == null || feedsOver(node)
                 ? Objects.requireNonNull(outputsByNodeId.get(node.getOnlyInputId()))
                 : boundaryStages.getFirstStageInput(node);
+    }
+
+    /** Returns the rows of {@code input} in the stage at {@code stageIndex}. Local exchanges carry them there, in the same order. */
+    private NodeOutput delayRows(PhysicalNode consumer, NodeOutput input, int stageIndex) {
+        if (input.getStageIndex() == stageIndex) {
+            return input;
+        }
+        var exchange = new PhysicalOperator.Exchange(null, null);
+        NodeOutput output = input.deriveOutput(exchange);
+        Operator operator = createOperator(consumer.withOperator(exchange), input, output.getScope());
+        stages.addOperator(input, operator, output);
+        unmanagedOperators.add(operator);
+        return delayRows(consumer, output, stageIndex);
     }
 
     private void addGuardedNode(PhysicalNode node) {
@@ -180,25 +204,39 @@ final class GraphBuilder {
     }
 
     private void addNode(PhysicalNode node, OperatorGuard guard) {
+        if (node.operator() instanceof PhysicalOperator.Scan scan) {
+            scans.add(new SourceScan(scan.table(), pool));
+            addOutput(node, scans.getLast().getOutput(), () -> 0, QueryPath.EMPTY);
+            return;
+        }
         NodeOutput input = getInput(node);
         switch (node.operator()) {
             case PhysicalOperator.Over _,
+                    PhysicalOperator.Join _,
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
                     PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
+                    PhysicalOperator.Union _,
                     PhysicalOperator.RowNumber _ -> {}
         }
-        QueryPath path = pathsByNodeId.getOrDefault(node.getOnlyInputId(), QueryPath.EMPTY);
+        QueryPath path = node.inputIds().stream()
+                .map(id -> Objects.requireNonNull(pathsByNodeId.get(id)))
+                .reduce(QueryPath::uniteWith)
+                .orElseThrow();
+        if (node.operator() instanceof PhysicalOperator.Union) {
+            addOutput(node, input, () -> 0, path);
+            return;
+        }
         if (node.operator() instanceof PhysicalOperator.Output result) {
             pathsByQuery.put(result.query().id(), path);
             profiler.addNode(node, input, () -> 0);
             OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
             boolean canFail = !ResultSizeLimit.listStrings(result).isEmpty()
                     || result.columns().stream().anyMatch(input.getLineage()::canFail);
-            RowErrorListener listener = bindErrorListener(node, input.getScope(), canFail);
+            RowErrorListener listener = bindErrorListener(node, input, input.getScope(), canFail);
             SharedPrefixes.View shared = outputSharing.findView(input, result);
             input.getScope()
                     .addConsumer(guard.guardConsumer(
@@ -212,20 +250,19 @@ final class GraphBuilder {
         NodeOutput output = input.deriveOutput(node.operator());
         Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
-        profiler.addNode(node, output, operator::getRetainedBytes);
+        addOutput(node, output, operator::getRetainedBytes, path.appendOperator(operator));
         if (!(operator instanceof ManagedOperator)) {
             unmanagedOperators.add(operator);
         }
         outputSharing.addOperator(node, input, operator, output);
-        outputsByNodeId.put(node.id(), output);
-        pathsByNodeId.put(node.id(), path.appendOperator(operator));
+
         if (operator instanceof ExchangeOperator exchange) {
             if (exchange.hasSlices() && overInputIds.contains(node.id())) {
                 var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, taskCount);
                 boundaryStagesByNodeId.put(node.id(), boundaryStages);
                 outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
             }
-        } else {
+        } else if (node.inputIds().size() == 1) {
             extendBoundaryStages(node, operator);
         }
     }
@@ -235,7 +272,11 @@ final class GraphBuilder {
         var builder = new SplitPaneBuilder(
                 stages, (part, rows, downstream) -> createOperator(node.withOperator(part), rows, downstream));
         NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
-        profiler.addNode(node, output, builder::getRetainedBytes);
+        addOutput(node, output, builder::getRetainedBytes, path);
+    }
+
+    private void addOutput(PhysicalNode node, NodeOutput output, LongSupplier retainedBytes, QueryPath path) {
+        profiler.addNode(node, output, retainedBytes);
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path);
     }
@@ -276,9 +317,10 @@ final class GraphBuilder {
                         exchange,
                         shareChannel(exchange, input, createGuard(node).queryIds()),
                         downstream);
-            case PhysicalOperator.Over _, PhysicalOperator.WindowMerge _ -> addStatefulNode(node, input, downstream);
-            case PhysicalOperator.Scan _, PhysicalOperator.Output _ ->
-                throw new IllegalArgumentException("node " + node.id() + " cannot be an inner node of a plan");
+            case PhysicalOperator.Over _, PhysicalOperator.Join _, PhysicalOperator.WindowMerge _ ->
+                addStatefulNode(node, input, downstream);
+            case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
+                throw new IllegalArgumentException("node " + node.id() + " has no operator");
         };
     }
 
@@ -293,11 +335,11 @@ final class GraphBuilder {
                         canFail ? List.of(predicate) : Expressions.splitConjuncts(predicate),
                         scope,
                         output,
-                        bindErrorListener(node, scope.getOriginScope(), canFail));
+                        bindErrorListener(node, input, scope.getOriginScope(), canFail));
             }
             case PhysicalOperator.ErrorFilter(List<Expression> checked) ->
                 FilterOperator.ofErrorChecks(
-                        checked, scope, output, bindErrorListener(node, scope.getOriginScope(), true));
+                        checked, scope, output, bindErrorListener(node, input, scope.getOriginScope(), true));
             case PhysicalOperator.RankFilter filter ->
                 FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
             case PhysicalOperator.LookupJoin join ->
@@ -359,10 +401,11 @@ final class GraphBuilder {
         return loaded != null && loaded.hasRows(rows) ? loaded : new LookupTable(table, rows);
     }
 
-    private RowErrorListener bindErrorListener(PhysicalNode node, ExpressionScope scope, boolean canFail) {
+    private RowErrorListener bindErrorListener(
+            PhysicalNode node, NodeOutput input, ExpressionScope scope, boolean canFail) {
         // Binding a row's position adds it to the exchanges upstream, so it is done only where an error can occur.
         return canFail
-                ? ErrorOutput.bindListener(scope, getErrorOutputs(node.id()))
+                ? ErrorOutput.bindListener(scope, input.getLineage().layout(), getErrorOutputs(node.id()))
                 : (_, error) -> {
                     throw new IllegalStateException(
                             "node %s yielded %s, expected no error".formatted(node.id(), error));

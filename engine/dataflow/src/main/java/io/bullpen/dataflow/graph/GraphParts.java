@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.window.SharedKeyTable;
@@ -19,7 +20,7 @@ import java.util.Map;
 record GraphParts(
         int taskIndex,
         int taskCount,
-        SourceScan scan,
+        List<SourceScan> scans,
         List<Stage> stages,
         OutputCollector outputs,
         RowCounter computedRows,
@@ -30,6 +31,10 @@ record GraphParts(
         Map<ReferenceTable, LookupTable> lookupTables,
         Map<StageKeys, SharedKeyTable> keyTables,
         Map<Integer, QueryPath> pathsByQuery) {
+    BufferPool getPool() {
+        return scans.getFirst().getOutput().getScope().getPool();
+    }
+
     /** Identifies a shared key table. Each stage has its own, because a task has other keys after an exchange. */
     record StageKeys(int stageIndex, List<ColumnReference> columns) {}
 }

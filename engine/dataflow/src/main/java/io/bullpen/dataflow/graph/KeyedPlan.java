@@ -40,7 +40,15 @@ record KeyedPlan(
                         Long.MAX_VALUE);
             case PhysicalOperator.Over over ->
                 new KeyedPlan(over.keys(), List.of(), over.placement(), null, over.getRetentionNanos());
+            case PhysicalOperator.Join join ->
+                new KeyedPlan(
+                        join.keys(),
+                        List.of(),
+                        join.placement(),
+                        null,
+                        join.range().getRetentionNanos());
             case PhysicalOperator.Scan _,
+                    PhysicalOperator.Union _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
                     PhysicalOperator.PaneAggregate _,

@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.BufferPool;
@@ -37,7 +38,7 @@ final class NodeOutput {
         ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
         return new NodeOutput(
                 0,
-                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn),
+                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn, SequenceLayout.of(table)),
                 source -> new ExpressionScope(source, pool));
     }
 

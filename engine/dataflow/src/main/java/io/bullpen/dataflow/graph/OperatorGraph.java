@@ -46,9 +46,11 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
-    public StageOutput runSourceStage(Step step, SourceRows rows) {
+    public StageOutput runSourceStage(Step step, List<? extends SourceRows> inputs) {
         parts.stages().getFirst().beginStep(step);
-        parts.scan().emitRows(rows);
+        for (int index = 0; index < parts.scans().size(); index++) {
+            parts.scans().get(index).emitRows(inputs.get(index));
+        }
         return finishStage(0, step);
     }
 
@@ -125,8 +127,7 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public void reconcileMemory() {
-        long stringBytes =
-                parts.scan().getOutput().getScope().getPool().getStringResults().getRetainedBytes();
+        long stringBytes = parts.getPool().getStringResults().getRetainedBytes();
         parts.memory()
                 .reserveBuffers(stringBytes
                         + parts.unmanagedOperators().stream()

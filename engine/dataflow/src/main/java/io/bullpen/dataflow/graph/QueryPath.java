@@ -9,12 +9,21 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The operators between the scan and a plan node that have state or drop rows, and the last exchange. */
+/** The operators between the scans and a plan node that have state or drop rows, and the last exchange. */
 record QueryPath(
         List<StatefulNode> statefulNodes,
         List<InnerJoinFilter> joins,
         @Nullable ExchangeOperator lastExchange) {
     static final QueryPath EMPTY = new QueryPath(List.of(), List.of(), null);
+
+    QueryPath uniteWith(QueryPath other) {
+        return new QueryPath(
+                Stream.concat(statefulNodes.stream(), other.statefulNodes.stream())
+                        .distinct()
+                        .toList(),
+                Stream.concat(joins.stream(), other.joins.stream()).distinct().toList(),
+                null);
+    }
 
     QueryPath appendOperator(Operator operator) {
         return switch (operator) {

@@ -11,6 +11,7 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.join.JoinOperator;
 import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.runtime.window.WindowMergeOperator;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stateful operator, with its evicted keys and the schedule of its snapshots. All survive a plan change that leaves its
- * record equal. An evicted key returns before its next row, and for the end of each window.
+ * record equal. An evicted key returns before its next row, for the end of each window, and when a stored row has a result.
  */
 final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** An operator needs about this many times the bytes of its snapshot while it writes or restores that. */
@@ -51,6 +52,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     private long stepEndNanos = Long.MIN_VALUE;
     private long expiryNanos = Long.MIN_VALUE;
+    private long coldPendingNanos = Long.MAX_VALUE;
     private long largestPageBytes;
     private long loadedBytes;
     private long bytesAfterEviction;
@@ -80,9 +82,11 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     private static StatefulOperator createOperator(
             PhysicalOperator plan, SharedKeyTable keyTable, OperatorLinks links) {
-        return plan instanceof PhysicalOperator.WindowMerge merge
-                ? new WindowMergeOperator(merge, keyTable, links, links)
-                : new OverOperator((PhysicalOperator.Over) plan, links, links);
+        return switch (plan) {
+            case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, keyTable, links, links);
+            case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
+            default -> new OverOperator((PhysicalOperator.Over) plan, links, links);
+        };
     }
 
     String getId() {
@@ -141,7 +145,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     @Override
     public void finishStep(Step step) {
         running = true;
-        if (!coldKeys.isEmpty() && plan.endsWindow(step)) {
+        if (!coldKeys.isEmpty() && (plan.endsWindow(step) || coldPendingNanos < stepEndNanos)) {
             finishColdWindows(step);
         }
         super.finishStep(step);
@@ -166,6 +170,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     /** Moves all keys to disk. The frequent ones return with their next rows, so no order of use is tracked. */
     void evictKeys() {
+        coldPendingNanos = Math.min(coldPendingNanos, getInstance().getPendingNanos());
         StatefulOperator.KeyList keys = getInstance().listKeys();
         BitSet sliced = selectSlicedKeys(keys);
         int[] evicted = IntStream.range(0, keys.size())
@@ -295,6 +300,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     private ColdKeys takeColdKeys() {
         ColdKeys taken = coldKeys;
+        coldPendingNanos = Long.MAX_VALUE;
         coldKeys = new ColdKeys(memory.getPages());
         return taken;
     }

@@ -22,8 +22,13 @@ public interface TaskGraph {
     /** Returns the number of stages, which is the same in every task. */
     int getStageCount();
 
-    /** Runs stage 0 for one step. A task that reads no partition has no rows and sends nothing. */
-    StageOutput runSourceStage(Step step, SourceRows rows);
+    /** Runs stage 0 for one step, with an input for each scan in plan order. A task that reads no partition has no rows and sends nothing. */
+    StageOutput runSourceStage(Step step, List<? extends SourceRows> inputs);
+
+    /** Runs stage 0 of a plan with one scan. */
+    default StageOutput runSourceStage(Step step, SourceRows rows) {
+        return runSourceStage(step, List.of(rows));
+    }
 
     /** Runs a later stage for one step, with the possibly empty message of each task, by task index. */
     StageOutput runStage(int stage, Step step, List<ByteSlice> messages);

@@ -153,7 +153,7 @@ class DecimalRangeTest {
             labels.add(List.of(BigDecimal.valueOf(digit, 8), "fraction " + digit));
             labels.add(List.of(BigDecimal.valueOf(100_000_000L * (digit + 1), 8), "integer " + digit));
         }
-        Workload workload = new Workload(STREAM, LABELS, queriesByName, generateRows(), () -> labels);
+        Workload workload = new Workload(List.of(STREAM), LABELS, queriesByName, generateRows(), () -> labels);
         Scenario scenario = new Scenario(workload, random);
 
         List<List<List<Object>>> rowsByQueryId = scenario.checkEngineOutput();

@@ -7,7 +7,6 @@ import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.physical.PhysicalPlan;
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.runtime.Step;
 import java.nio.file.Path;
@@ -26,7 +25,7 @@ import java.util.stream.Stream;
 
 /** Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. Half of the tasks have so little memory that they evict their state. */
 final class GraphDriver {
-    private final StreamTable table;
+    private final Workload workload;
     private final Scenario scenario;
     private final Random random;
     private final Random memoryRandom;
@@ -35,7 +34,9 @@ final class GraphDriver {
     private List<DrivenTask> tasks = List.of();
 
     private final class DrivenTask {
-        private final BoxedSource source = new BoxedSource(table, random);
+        private final List<BoxedSource> sources = workload.streams().stream()
+                .map(table -> new BoxedSource(table, random))
+                .toList();
         private final List<PageList> stateFiles = new ArrayList<>();
         private final PageStore pages = new PageStore(
                 new MemoryAccount(memoryRandom.nextBoolean() ? 1L << 40 : 1L << memoryRandom.nextInt(10, 20), 1),
@@ -43,8 +44,8 @@ final class GraphDriver {
         private TaskGraph graph;
     }
 
-    GraphDriver(StreamTable table, Scenario scenario, Random random) {
-        this.table = table;
+    GraphDriver(Workload workload, Scenario scenario, Random random) {
+        this.workload = workload;
         this.scenario = scenario;
         this.random = random;
         chainLength = random.nextInt(1, 5);
@@ -89,7 +90,7 @@ final class GraphDriver {
         List<EventRow> rows = scenario.getRows();
         for (int count = random.nextInt(4) == 0 ? 1 : random.nextInt(60); count > 0; count--) {
             ends.add(
-                    random.nextBoolean() || scenario.hasRangeFrame()
+                    random.nextBoolean() || scenario.requiresWholeTimestamps()
                             ? Position.atTime(scenario.drawTime())
                             : BoxedSource.getPosition(rows.get(random.nextInt(rows.size()))));
         }
@@ -134,10 +135,13 @@ final class GraphDriver {
         Collections.shuffle(released, random);
         for (EventRow row : released) {
             int keyGroup = KeyGroups.getFirst(row.partition(), Workload.PARTITION_COUNT);
-            tasks.get(KeyGroups.getOwner(keyGroup, tasks.size())).source.addRow(row);
+            tasks.get(KeyGroups.getOwner(keyGroup, tasks.size()))
+                    .sources
+                    .get(workload.getStreamIndex(row.offset()))
+                    .addRow(row);
         }
         return tasks.stream()
-                .map(task -> task.graph.runSourceStage(step, task.source))
+                .map(task -> task.graph.runSourceStage(step, task.sources))
                 .toList();
     }
 

@@ -84,7 +84,7 @@ class RandomQueryTest {
         Map<String, SqlText> textsByName = new LinkedHashMap<>();
         queriesByName.forEach((name, query) -> textsByName.put(name, SqlText.of(query.sql())));
         Workload workload = new Workload(
-                generator.getStream(),
+                List.of(generator.getStream()),
                 generator.getReference(),
                 textsByName,
                 generator.generateRows(rowCount),

@@ -86,6 +86,19 @@ class ReferenceEquivalenceTest {
         new Scenario(workload, random).checkEngineOutput();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void runsJoinsAndUnionsOfTwoStreams(int seed) throws IOException {
+        Random random = new Random(Hashing.mixWord(seed));
+        Workload workload =
+                new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/several-streams.sql"), 500);
+        new Scenario(
+                        (seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload)
+                                .withSecondStream(random),
+                        random)
+                .checkEngineOutput();
+    }
+
     @Test
     void reportsTheOverflowOfACastInsideAComparison() throws IOException {
         checkTradeQueries(Path.of("src/test/resources/narrowing-casts.sql"), 0, 3000);

@@ -5,8 +5,6 @@ import io.bullpen.data.Column;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.Frame;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -32,6 +30,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -104,7 +103,7 @@ final class Scenario {
     /** Returns a plan with new random key splits. */
     PhysicalPlan buildPlan(long timeNanos, int taskCount) {
         return Planner.buildPlan(
-                workload.stream(),
+                workload.streams(),
                 lifetimes.stream()
                         .filter(lifetime ->
                                 lifetime.query().startNanos() <= timeNanos && timeNanos < lifetime.endNanos())
@@ -141,12 +140,11 @@ final class Scenario {
         return weights;
     }
 
-    /** Returns true if a query has a RANGE frame, for which no step may end among rows with equal times. */
-    boolean hasRangeFrame() {
+    /** Returns true if no step may end among rows with equal times. */
+    boolean requiresWholeTimestamps() {
         return lifetimes.stream()
-                .flatMap(lifetime -> lifetime.query().plan().listNodes().stream())
-                .anyMatch(node -> node instanceof LogicalNode.Over over
-                        && over.calls().stream().anyMatch(call -> call.frame().unit() == Frame.Unit.RANGE));
+                .anyMatch(lifetime ->
+                        lifetime.query().plan().getTimeRequirements().requiresWholeTimestamps());
     }
 
     Map<String, ReferenceRows> computeReferenceRows(long timeNanos) {
@@ -155,7 +153,7 @@ final class Scenario {
 
     /** Runs the engine, asserts that its output equals the reference's, and returns the rows of each lifetime by query ID. */
     List<List<List<Object>>> checkEngineOutput() {
-        CollectedOutput output = new GraphDriver(workload.stream(), this, random).runScenario();
+        CollectedOutput output = new GraphDriver(workload, this, random).runScenario();
         List<List<List<Object>>> rowsByQueryId = new ArrayList<>();
         for (Lifetime lifetime : lifetimes) {
             StandingQuery query = lifetime.query();
@@ -178,12 +176,15 @@ final class Scenario {
                 .withReference(reference)
                 .withStart(lifetime.query().startNanos())
                 .withWatermark(lifetime.endNanos())
-                .executeRows(rows);
+                .executeRows(rows.stream()
+                        .collect(Collectors.groupingBy(row -> workload.streams()
+                                .get(workload.getStreamIndex(row.offset()))
+                                .name())));
     }
 
     private EventRow assignPartition(int offset) {
         List<Object> values = workload.rows().get(offset);
-        StreamTable stream = workload.stream();
+        StreamTable stream = workload.streams().get(workload.getStreamIndex(offset));
         int partition = random.nextInt(Workload.PARTITION_COUNT);
         if (stream.partitioning() != null) {
             int keyIndex = stream.partitioning().columnIndex();
@@ -204,7 +205,7 @@ final class Scenario {
 
     /** A query may start late, and may be dropped and created again, at once or later. */
     private void drawLifetimes(String name, SqlText text) {
-        LogicalPlan plan = QueryTranslator.translateQuery(text, List.of(workload.stream(), workload.reference()));
+        LogicalPlan plan = QueryTranslator.translateQuery(text, workload.listTables());
         long startNanos = random.nextInt(3) == 0 ? drawChangeAfter(Long.MIN_VALUE) : Long.MIN_VALUE;
         while (startNanos < getEndNanos()) {
             long endNanos = random.nextInt(3) == 0 ? drawChangeAfter(startNanos) : getEndNanos();

@@ -59,7 +59,11 @@ final class TradeWorkloads {
         List<List<Object>> rows =
                 LongStream.range(0, rowCount).mapToObj(this::drawTrade).toList();
         return new Workload(
-                (StreamTable) tables.getFirst(), (ReferenceTable) tables.getLast(), queries, rows, this::drawSymbols);
+                List.of((StreamTable) tables.getFirst()),
+                (ReferenceTable) tables.getLast(),
+                queries,
+                rows,
+                this::drawSymbols);
     }
 
     private List<Object> drawTrade(long tradeId) {

@@ -3,38 +3,69 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
 import io.bullpen.sql.SqlText;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Tables, queries and boxed stream rows. {@code referenceVersions} yields a new version of the reference table per call. */
+/**
+ * Tables, queries and boxed stream rows. {@code referenceVersions} yields a new version of the reference table per call.
+ * The {@code streams} have equal columns, and get the rows in turn.
+ */
 record Workload(
-        StreamTable stream,
+        List<StreamTable> streams,
         ReferenceTable reference,
         Map<String, SqlText> queriesByName,
         List<List<Object>> rows,
         Supplier<List<List<Object>>> referenceVersions) {
     static final int PARTITION_COUNT = 6;
 
-    /** Declares the stream {@code 'partitioned-by'} a column, and omits the rows that this would reject. */
-    Workload withPartitioning(int columnIndex) {
-        var partitioning = new SourcePartitioning(columnIndex, SourcePartitioning.Partitioner.MURMUR2, PARTITION_COUNT);
-        StreamTable partitioned = new StreamTable(
-                stream.name(),
-                stream.columns(),
-                stream.timeColumnIndex(),
+    StreamTable stream() {
+        return streams.getFirst();
+    }
+
+    int getStreamIndex(long offset) {
+        return (int) (offset % streams.size());
+    }
+
+    List<Table> listTables() {
+        return Stream.<Table>concat(streams.stream(), Stream.of(reference)).toList();
+    }
+
+    /** Adds the stream {@code others}. If the first is partitioned, it is partitioned alike, in another way or not at all. */
+    Workload withSecondStream(Random random) {
+        SourcePartitioning first = stream().partitioning();
+        SourcePartitioning partitioning = first == null || random.nextInt(3) == 0
+                ? null
+                : new SourcePartitioning(
+                        first.columnIndex(),
+                        SourcePartitioning.Partitioner.values()[random.nextInt(2)],
+                        PARTITION_COUNT);
+        var second = new StreamTable(
+                "others",
+                stream().columns(),
+                stream().timeColumnIndex(),
                 0,
-                stream.topic(),
-                stream.format(),
+                "others",
+                stream().format(),
                 null,
                 null,
                 partitioning,
-                stream.options());
+                stream().options());
+        return new Workload(List.of(stream(), second), reference, queriesByName, rows, referenceVersions);
+    }
+
+    /** Declares the stream {@code 'partitioned-by'} a column, and omits the rows that this would reject. */
+    Workload withPartitioning(int columnIndex) {
+        var partitioning = new SourcePartitioning(columnIndex, SourcePartitioning.Partitioner.MURMUR2, PARTITION_COUNT);
+        StreamTable partitioned = stream().withSource(stream().topic(), partitioning);
         List<List<Object>> accepted =
                 rows.stream().filter(row -> row.get(columnIndex) != null).toList();
         return accepted.isEmpty()
                 ? this
-                : new Workload(partitioned, reference, queriesByName, accepted, referenceVersions);
+                : new Workload(List.of(partitioned), reference, queriesByName, accepted, referenceVersions);
     }
 }

@@ -16,11 +16,11 @@ import java.util.Optional;
  * section: | name count: varint | names: strings | length: int32 | contents |
  * </pre>
  */
-final class NamedSections {
+public final class NamedSections {
     private final Map<String, ByteSlice> sections = new HashMap<>();
 
     /** Indexes the sections in the rest of {@code source}. */
-    NamedSections(ByteReader source) {
+    public NamedSections(ByteReader source) {
         while (source.getRemaining() > 0) {
             String[] names = new String[source.readVarintAsInt()];
             Arrays.setAll(names, _ -> source.readString());
@@ -29,7 +29,7 @@ final class NamedSections {
         }
     }
 
-    static void writeSection(ByteWriter target, Collection<String> names, Runnable contentWriter) {
+    public static void writeSection(ByteWriter target, Collection<String> names, Runnable contentWriter) {
         target.writeVarint(names.size());
         names.forEach(target::writeString);
 
@@ -40,7 +40,7 @@ final class NamedSections {
     }
 
     /** Returns a reader of the section that has any of {@code names}. */
-    Optional<ByteReader> findSection(Collection<String> names) {
+    public Optional<ByteReader> findSection(Collection<String> names) {
         return names.stream()
                 .filter(sections::containsKey)
                 .findFirst()

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of boxed values and its position in event order.
  *
- * @param partition the source partition, or -1 for a window result
- * @param offset the source offset, or -1 for a window result
+ * @param partition the source partition, or -1 for the result of a window, a union or an interval join
+ * @param offset the source offset, or -1 for the result of a window, a union or an interval join
  * @param key the values of the keys of the last keyed node that the row passed
  */
 public record EventRow(
@@ -43,6 +43,10 @@ public record EventRow(
 
     EventRow withValues(@Nullable Object[] newValues) {
         return new EventRow(timeNanos, partition, offset, key, newValues);
+    }
+
+    EventRow withoutSource() {
+        return new EventRow(timeNanos, -1, -1, key, values);
     }
 
     EventRow withKey(List<@Nullable Object> newKey) {

@@ -72,7 +72,7 @@ public final class InputSelection implements SourceSelector {
         List<SampledQuery> sampled = new ArrayList<>();
         for (ReferenceQuery query : queries) {
             List<KeyedNode> keyedNodes = KeyedNode.listNodes(query.plan());
-            if (query.keyFilter() == null || keyedNodes.size() != 1) {
+            if (query.keyFilter() == null || !KeyedNode.isSingle(keyedNodes)) {
                 return ALL_ROWS;
             }
             KeyedNode node = keyedNodes.getFirst();
@@ -92,7 +92,7 @@ public final class InputSelection implements SourceSelector {
         return plan -> {
             List<KeyedNode> keyedNodes = KeyedNode.listNodes(plan);
             Map<List<@Nullable Object>, Integer> rowCounts = new HashMap<>();
-            if (keyedNodes.size() == 1) {
+            if (KeyedNode.isSingle(keyedNodes)) {
                 for (EventRow key : new InputKeys(keyedNodes.getFirst(), false, factory).computeKeys(rows)) {
                     if (BoxedValues.findError(key.values()) == null) {
                         rowCounts.put(Arrays.asList(key.values()), 0);

@@ -1,6 +1,8 @@
 package io.bullpen.reference.execution;
 
 import io.bullpen.data.EvaluationError;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
 import java.util.ArrayList;
@@ -16,6 +18,11 @@ record KeyedInput(List<Evaluator> keys, List<Evaluator> arguments, Parallelism p
             EventRow row,
             @Nullable Object[] arguments,
             @Nullable EvaluationError error) {}
+
+    static KeyedInput ofKeys(LogicalNode input, List<Expression> keys) {
+        return new KeyedInput(
+                RowOperators.createInterpreter(input).bindExpressions(keys), List.of(), Parallelism.CALLING_THREAD);
+    }
 
     List<Entry> evaluateRows(List<EventRow> rows, RowOutput output) {
         List<Entry> entries = new ArrayList<>(rows.size());

@@ -23,10 +23,19 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
                     keyedNodes.add(
                             new KeyedNode(node, aggregate.input(), RowOperators.listExpressions(aggregate.keys())));
                 case LogicalNode.WindowTopN topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
+                case LogicalNode.StreamJoin join -> keyedNodes.add(new KeyedNode(node, join.left(), join.leftKeys()));
+                case LogicalNode.Union union ->
+                    keyedNodes.add(new KeyedNode(node, union.inputs().getFirst(), List.of()));
                 default -> {}
             }
         }
         return keyedNodes;
+    }
+
+    /** Returns true if {@code keyedNodes} are one node with one input, so that each source row belongs to one result key. */
+    static boolean isSingle(List<KeyedNode> keyedNodes) {
+        return keyedNodes.size() == 1
+                && keyedNodes.getFirst().node().getInputs().size() == 1;
     }
 
     /** Returns a plan whose columns are the keys of each input row. */
@@ -44,8 +53,7 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
 
     /** Creates an operator that keeps the input rows whose key satisfies {@code keyFilter}. */
     RowOperator createKeyFilter(Predicate<List<@Nullable Object>> keyFilter) {
-        KeyedInput keyedInput = new KeyedInput(
-                RowOperators.createInterpreter(input).bindExpressions(keys), List.of(), Parallelism.CALLING_THREAD);
+        KeyedInput keyedInput = KeyedInput.ofKeys(input, keys);
         return (rows, _, output) -> keyedInput.evaluateRows(rows, output).stream()
                 .map(KeyedInput.Entry::row)
                 .filter(row -> keyFilter.test(row.key()))

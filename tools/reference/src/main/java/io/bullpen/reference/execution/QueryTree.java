@@ -13,18 +13,21 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs queries over one stream. A query is a path from a scan to a leaf. Queries have a node in common only if their
+ * Runs queries. A query is a path to a leaf from its scan, or from its last join or union.
+ * Queries have a node in common only if their
  * start times, their end times and their plans up to that node are equal.
  */
 public final class QueryTree {
     private static final int CHUNK_ROW_COUNT = 512;
 
     private final Parallelism parallelism;
-    private final Map<Object, Node> scans = new LinkedHashMap<>();
+    private final Map<NodeIdentity, Root> roots = new LinkedHashMap<>();
     private List<ReferenceQuery> queries;
 
     /** An operator and the index of the first query that uses it. A leaf has only that query. */
     private record Node(RowOperator operator, int queryIndex, Map<Object, Node> children) {}
+
+    private record Root(RowSource source, int queryIndex, Map<Object, Node> children) {}
 
     private record NodeIdentity(LogicalNode node, long startNanos, long endNanos) {}
 
@@ -37,28 +40,51 @@ public final class QueryTree {
         }
     }
 
-    /** Takes all remaining rows below {@code watermarkNanos} in event order, and returns each query's new output. */
+    /** Is {@link #processRows(Map, long)} for queries that all read one stream. */
     public List<RowOutput> processRows(List<EventRow> rows, long watermarkNanos) {
+        return processRows(Map.of(queries.getFirst().plan().findStream().name(), rows), watermarkNanos);
+    }
+
+    /** Takes all remaining rows of each stream below {@code watermarkNanos} in event order, and returns each query's new output. */
+    public List<RowOutput> processRows(Map<String, List<EventRow>> rowsByStream, long watermarkNanos) {
         RowOutput[] outputs = new RowOutput[queries.size()];
-        runNodes(scans.values(), new RowOutput(rows, List.of()), watermarkNanos, outputs);
+        parallelism.forEach(roots.values(), root -> {
+            long endNanos = queries.get(root.queryIndex()).endNanos();
+            RowOutput rows = root.source().produceRows(rowsByStream, Math.min(watermarkNanos, endNanos));
+            runNodes(root.children().values(), rows, watermarkNanos, outputs);
+        });
         return List.of(outputs);
     }
 
     /** Discards all but the first {@code queryCount} queries, and their state. */
     public void retainQueries(int queryCount) {
         queries = queries.subList(0, queryCount);
-        pruneNodes(scans.values());
+        roots.values().removeIf(root -> root.queryIndex() >= queryCount);
+        roots.values().forEach(root -> pruneNodes(root.children().values()));
     }
 
     private void addQuery(int index, RowOperators operators) {
         ReferenceQuery query = queries.get(index);
         Predicate<List<@Nullable Object>> keyFilter = query.keyFilter();
         List<KeyedNode> keyedNodes = KeyedNode.listNodes(query.plan());
-        Map<Object, Node> level = scans;
-        for (LogicalNode node : query.plan().listNodes()) {
-            if (keyFilter != null
-                    && !keyedNodes.isEmpty()
-                    && keyedNodes.getLast().node().equals(node)) {
+        List<LogicalNode> path = new ArrayList<>(List.of(query.plan().root()));
+        while (path.getFirst().getInputs().size() == 1) {
+            path.addFirst(path.getFirst().getInputs().getFirst());
+        }
+        Map<Object, Node> level = roots.computeIfAbsent(
+                        new NodeIdentity(path.getFirst(), query.startNanos(), query.endNanos()),
+                        _ -> new Root(
+                                operators.createSource(path.getFirst(), query.startNanos()),
+                                index,
+                                new LinkedHashMap<>()))
+                .children();
+        // The results of a join begin with the columns of its left input, so its keys are filtered after it.
+        int filterIndex = keyedNodes.isEmpty()
+                ? 0
+                : Math.max(1, path.lastIndexOf(keyedNodes.getLast().node()));
+        for (int nodeIndex = 1; nodeIndex < path.size(); nodeIndex++) {
+            LogicalNode node = path.get(nodeIndex);
+            if (keyFilter != null && nodeIndex == filterIndex) {
                 level = addNode(level, index, index, () -> keyedNodes.getLast().createKeyFilter(keyFilter));
             }
             NodeIdentity identity = new NodeIdentity(node, query.startNanos(), query.endNanos());

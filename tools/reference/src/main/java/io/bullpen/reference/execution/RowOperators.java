@@ -12,6 +12,7 @@ import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
 import io.bullpen.reference.expression.Interpreter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -31,15 +32,38 @@ final class RowOperators {
         this.parallelism = parallelism;
     }
 
+    /** Creates the operators of {@code node} and of all nodes below it. */
+    RowSource createSource(LogicalNode node, long startNanos) {
+        List<RowSource> inputs = node.getInputs().stream()
+                .map(input -> createSource(input, startNanos))
+                .toList();
+        return switch (node) {
+            case LogicalNode.Union _ -> createUnion(inputs);
+            case LogicalNode.StreamJoin join -> new RowJoin(join, inputs.getFirst(), inputs.getLast());
+            case LogicalNode.Scan scan ->
+                appendOperator(
+                        (rowsByStream, _) -> new RowOutput(
+                                rowsByStream.getOrDefault(scan.table().name(), List.of()), List.of()),
+                        createOperator(node, startNanos));
+            default -> appendOperator(inputs.getFirst(), createOperator(node, startNanos));
+        };
+    }
+
     RowOperator createOperator(LogicalNode node, long startNanos) {
         return switch (node) {
             case LogicalNode.Scan _ -> createScan(startNanos);
+            case LogicalNode.Union _, LogicalNode.StreamJoin _ ->
+                throw new IllegalArgumentException("node has several inputs: " + node);
             case LogicalNode.Filter filter -> createFilter(filter);
             case LogicalNode.Project project -> createProject(project);
             case LogicalNode.LookupJoin join -> createJoin(join);
             case LogicalNode.Over over -> new FrameAggregation(over, createInterpreter(over.input()), parallelism);
             case LogicalNode.WindowAggregate aggregate ->
-                new GroupAggregation(aggregate, createInterpreter(aggregate.input()), startNanos, parallelism);
+                new GroupAggregation(
+                        aggregate,
+                        createInterpreter(aggregate.input()),
+                        startNanos + node.getDelayNanos(),
+                        parallelism);
             case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));
         };
     }
@@ -75,6 +99,28 @@ final class RowOperators {
 
     static List<Expression> listExpressions(List<NamedExpression> columns) {
         return columns.stream().map(NamedExpression::expression).toList();
+    }
+
+    private static RowSource appendOperator(RowSource source, RowOperator operator) {
+        return (rowsByStream, watermarkNanos) -> {
+            RowOutput input = source.produceRows(rowsByStream, watermarkNanos);
+            RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>(input.removedRows()));
+            operator.processRows(input.rows(), watermarkNanos, output);
+            return output;
+        };
+    }
+
+    private static RowSource createUnion(List<RowSource> inputs) {
+        return (rowsByStream, watermarkNanos) -> {
+            RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>());
+            for (RowSource source : inputs) {
+                RowOutput input = source.produceRows(rowsByStream, watermarkNanos);
+                input.rows().forEach(row -> output.addRow(row.withoutSource().withKey(List.of())));
+                output.removedRows().addAll(input.removedRows());
+            }
+            output.sortByTime();
+            return output;
+        };
     }
 
     private static RowOperator createScan(long startNanos) {
@@ -123,8 +169,11 @@ final class RowOperators {
         });
     }
 
-    private static Stream<String> streamColumnNames(LogicalNode node) {
+    static Stream<String> streamColumnNames(LogicalNode node) {
         return switch (node) {
+            case LogicalNode.Union union -> streamColumnNames(union.inputs().getFirst());
+            case LogicalNode.StreamJoin join ->
+                Stream.concat(streamColumnNames(join.left()), streamColumnNames(join.right()));
             case LogicalNode.Scan scan -> scan.table().columns().stream().map(Column::name);
             case LogicalNode.Filter filter -> streamColumnNames(filter.input());
             case LogicalNode.Project project -> project.columns().stream().map(NamedExpression::name);

@@ -1,0 +1,233 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.JoinRange;
+import io.bullpen.plan.logical.LogicalNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the condition of a join of two streams, which it divides into keys, time bounds, filters of one input and a rest. */
+final class StreamJoinBinder {
+    private final BindingContext context;
+    private final SqlJoin join;
+    private final boolean asOf;
+    private final boolean outer;
+    private final Set<ColumnReference> leftColumns;
+    private final Set<ColumnReference> rightColumns;
+    private final TimeBounds bounds;
+    private final List<Expression> leftKeys = new ArrayList<>();
+    private final List<Expression> rightKeys = new ArrayList<>();
+    private final List<Expression> residuals = new ArrayList<>();
+    private final List<SqlNode> tolerances = new ArrayList<>();
+    private final Relation left;
+    private final Relation right;
+
+    private StreamJoinBinder(BindingContext context, SqlJoin join, Relation leftInput, Supplier<Relation> rightBinder) {
+        this.context = context;
+        this.join = join;
+        asOf = context.isAsOfJoin(join);
+        outer = join.getJoinType() == JoinType.LEFT;
+        left = prepareInput(join.getLeft(), leftInput, false);
+        right = prepareInput(join.getRight(), rightBinder.get(), outer);
+        leftColumns = left.scope().collectColumns();
+        rightColumns = right.scope().collectColumns();
+        bounds = new TimeBounds(left, right);
+    }
+
+    /** An inner join whose own condition does not bound the times also takes bounds and keys from {@code where}. */
+    static Relation bindJoin(
+            BindingContext context,
+            SqlJoin join,
+            Relation left,
+            Supplier<Relation> rightBinder,
+            @Nullable SqlNode where) {
+        if (join.isNatural()
+                || !Set.of(JoinType.INNER, JoinType.LEFT, JoinType.COMMA, JoinType.CROSS)
+                        .contains(join.getJoinType())) {
+            throw context.createUnsupportedError(
+                    join.getRight(), "this kind of join is not supported; use JOIN or LEFT JOIN, with ON or USING");
+        }
+        StreamJoinBinder binder = new StreamJoinBinder(context, join, left, rightBinder);
+        return context.locateErrors(
+                Objects.requireNonNullElse(join.getCondition(), join.getRight()), () -> binder.bindConditions(where));
+    }
+
+    private Relation prepareInput(SqlNode node, Relation input, boolean nullable) {
+        if (input.isStored()) {
+            throw context.createUnsupportedError(
+                    join.getRight(),
+                    "a join reads two streams, or names a reference table on its right side; write FROM stream JOIN reference_table");
+        }
+        WindowTableBinder.requireGrouped(context, node, input);
+        if (context.hasInexactTime(input)) {
+            throw context.createUnsupportedError(
+                    node,
+                    "the branches of this UNION ALL have different windows; join each branch, and unite the results");
+        }
+        return InputProjection.renameColumns(context, input, nullable);
+    }
+
+    private Relation bindConditions(@Nullable SqlNode where) {
+        NameScope scope = left.scope().appendFields(right.scope().fields());
+        if (join.getCondition() instanceof SqlNodeList names) {
+            scope = JoinBinder.bindUsing(
+                    left.scope(),
+                    right.scope(),
+                    names,
+                    (first, second) -> addCondition(Conditions.buildComparison(ScalarFunction.EQUAL, first, second)));
+        } else if (join.getCondition() != null) {
+            bindOn(join.getCondition(), new ExpressionBinder(context, scope));
+        }
+        if (where != null && !asOf && !outer && !bounds.isSufficient(false)) {
+            bindWhere(where, new ExpressionBinder(context, scope));
+        }
+        return buildRelation(scope, bindRange());
+    }
+
+    private void bindOn(SqlNode condition, ExpressionBinder binder) {
+        for (SqlNode conjunct : SqlNodes.flattenCalls(condition, SqlKind.AND)) {
+            if (SqlNodes.unwrapCall(conjunct, SqlKind.EQUALS) instanceof SqlIdentifier name
+                    && name.names.contains(DialectRewriter.TOLERANCE_NAME)) {
+                tolerances.add(((SqlCall) conjunct).operand(1));
+            } else {
+                addCondition(binder.bindCondition(conjunct));
+            }
+        }
+    }
+
+    /** The whole clause is applied after the join in any case. */
+    private void bindWhere(SqlNode where, ExpressionBinder binder) {
+        for (SqlNode conjunct : SqlNodes.flattenCalls(where, SqlKind.AND)) {
+            try {
+                Expressions.splitConjuncts(binder.bindCondition(conjunct)).forEach(this::tryAddBoundOrKey);
+            } catch (QueryException error) {
+                // The column may be one of a later table in FROM.
+                if (error.getState() != SqlState.UNDEFINED_COLUMN) {
+                    throw error;
+                }
+            }
+        }
+    }
+
+    private void addCondition(Expression condition) {
+        for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+            if (!tryAddBoundOrKey(conjunct)) {
+                residuals.add(conjunct);
+            }
+        }
+    }
+
+    private boolean tryAddBoundOrKey(Expression conjunct) {
+        return bounds.tryAddBound(conjunct)
+                || (conjunct instanceof Call call
+                        && call.function() == ScalarFunction.EQUAL
+                        && (tryAddKey(call.arguments())
+                                || tryAddKey(call.arguments().reversed())));
+    }
+
+    private boolean tryAddKey(List<Expression> operands) {
+        if (!readsOnly(operands.getFirst(), leftColumns)
+                || !readsOnly(operands.getLast(), rightColumns)
+                || (left.window() != null && left.window().isWindowColumn(operands.getFirst()))) {
+            return false;
+        }
+        List<Expression> keys = Coercions.unifyOperands("=", operands);
+        leftKeys.add(keys.getFirst());
+        rightKeys.add(keys.getLast());
+        return true;
+    }
+
+    private JoinRange bindRange() {
+        if (!bounds.isSufficient(asOf)) {
+            String leftTime = left.scope().findName(left.eventTime()).orElse("event_time");
+            String rightTime = right.scope().findName(right.eventTime()).orElse("event_time");
+            String message = asOf
+                    ? "an ASOF JOIN must compare the event times of its inputs l and r; add l.%1$s >= r.%2$s"
+                    : "a join of streams l and r must bound their event times; add r.%2$s BETWEEN l.%1$s AND l.%1$s + INTERVAL '5' SECOND,"
+                            + " equate their window_end, use ASOF JOIN, or join a reference table";
+            throw context.createUnsupportedError(join.getRight(), message.formatted(leftTime, rightTime));
+        }
+        for (SqlNode tolerance : tolerances) {
+            bounds.addTolerance(new ExpressionBinder(context, NameScope.EMPTY)
+                    .bindExpression(
+                            tolerance, interval -> WindowTableBinder.requireLength(interval, "the tolerance", 0)));
+        }
+        JoinRange range = bounds.toRange(asOf);
+        if (range.lowerNanos() > range.upperNanos()) {
+            throw new QueryException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "no event times satisfy this join; put the lower bound before the upper one");
+        }
+        return range;
+    }
+
+    private Relation buildRelation(NameScope scope, JoinRange range) {
+        LogicalNode rightRows = filterInput(right, rightColumns);
+        LogicalNode leftRows = outer ? left.node() : filterInput(left, leftColumns);
+        if (asOf && !residuals.isEmpty()) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "an ASOF JOIN compares its inputs only by equal keys and by their event times; move other conditions to WHERE");
+        }
+        Expression residual = Expressions.combineConjuncts(residuals);
+        var node = new LogicalNode.StreamJoin(
+                leftRows,
+                rightRows,
+                List.copyOf(leftKeys),
+                List.copyOf(rightKeys),
+                range,
+                outer ? residual : Literals.TRUE,
+                outer);
+        return deriveEventTime(range)
+                .withNode(node)
+                .withScope(scope)
+                .withFilter(outer || residuals.isEmpty() ? null : residual);
+    }
+
+    /** Moves the residual conditions that read only {@code columns} to {@code input}. */
+    private LogicalNode filterInput(Relation input, Set<ColumnReference> columns) {
+        List<Expression> conjuncts = residuals.stream()
+                .filter(conjunct -> readsOnly(conjunct, columns))
+                .toList();
+        residuals.removeAll(conjuncts);
+        return input.withFilter(conjuncts.isEmpty() ? null : Expressions.combineConjuncts(conjuncts))
+                .node();
+    }
+
+    /** Returns a relation that has the event time and the window of the results. */
+    private Relation deriveEventTime(JoinRange range) {
+        if (range.upperNanos() <= 0) {
+            return left;
+        }
+        if (!asOf && !outer && range.lowerNanos() >= 0) {
+            return right;
+        }
+        Expression leftTime = TimeBounds.buildRowTime(left);
+        Expression time = asOf || outer
+                ? Arithmetic.applyInterval(ScalarFunction.ADD, leftTime, range.upperNanos())
+                : Conditions.buildExtreme(ScalarFunction.GREATEST, List.of(leftTime, TimeBounds.buildRowTime(right)));
+        return new Relation(left.node(), left.scope(), time, null);
+    }
+
+    private static boolean readsOnly(Expression expression, Set<ColumnReference> columns) {
+        Set<ColumnReference> read = Expressions.collectColumns(expression);
+        return !read.isEmpty() && columns.containsAll(read);
+    }
+}

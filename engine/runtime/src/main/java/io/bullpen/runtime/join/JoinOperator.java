@@ -1,0 +1,380 @@
+package io.bullpen.runtime.join;
+
+import static io.bullpen.runtime.join.RowStore.NONE;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.JoinRange;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.Join;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.over.NamedSections;
+import io.bullpen.runtime.state.KeyTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs {@link Join} on the batches of both inputs, which it tells apart by {@link Join#INPUT_INDEX}. It stores the rows of a
+ * step, and joins them key by key when the step ends.
+ *
+ * <p>Rows never change, and the time alone decides which are still needed and which results have been emitted. So a delta is
+ * a snapshot of the newer rows.
+ *
+ * <pre>
+ * snapshot: | key count: varint | keys | sections of the left and of the right RowStore |
+ * </pre>
+ */
+public final class JoinOperator implements StatefulOperator {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int MIN_COMPACTION_ROWS = 64;
+
+    private final Join plan;
+    private final JoinRange range;
+    private final ColumnReader inputIndexes;
+    private final BoundColumns keyColumns;
+    private final BoundColumns leftColumns;
+    private final BoundColumns rightColumns;
+    private final KeyTable keyTable;
+    private final RowStore left;
+    private final RowStore right;
+    private final JoinOutput output;
+
+    /** The keys whose element of {@code pendingNanos} is not {@link #NEVER}. */
+    private final IntArrayList pendingKeyIds = new IntArrayList();
+
+    /** By key ID, a time before which the stored rows of the key yield no result. */
+    private final LongArrayList pendingNanos = new LongArrayList();
+
+    private int[] keyIds = {};
+    private boolean holdsRows;
+
+    /** The time before which all results have been emitted. */
+    private long finishedNanos = Long.MIN_VALUE;
+
+    /** The time before which all rows are in the last snapshot or its deltas. */
+    private long writtenNanos = Long.MIN_VALUE;
+
+    private long compactionRowCount = MIN_COMPACTION_ROWS;
+
+    public JoinOperator(Join plan, InputBinder input, BatchConsumer downstream) {
+        this.plan = plan;
+        range = plan.range();
+        inputIndexes = input.bind(Join.INPUT_INDEX);
+        keyColumns = new BoundColumns(plan.keys(), input);
+        keyTable =
+                KeyTable.createShared(plan.keys().stream().map(Expression::type).toList());
+        left = createStore(plan, 0);
+        right = createStore(plan, 1);
+        leftColumns = new BoundColumns(left.getColumns(), input);
+        rightColumns = new BoundColumns(right.getColumns(), input);
+        output = new JoinOutput(plan, keyTable, left, right, input.getPool(), downstream);
+    }
+
+    static long addSaturated(long first, long second) {
+        return second > 0
+                ? Math.min(first, Long.MAX_VALUE - second) + second
+                : Math.max(first, Long.MIN_VALUE - second) + second;
+    }
+
+    @Override
+    public ColumnReader bindOutput(ColumnReference column) {
+        return output.bindColumn(column);
+    }
+
+    @Override
+    public void beginStep(Step step) {
+        finishedNanos = step.start().timeNanos();
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        holdsRows = true;
+        boolean isLeft = inputIndexes.read().getWords()[0] == 0;
+        Vector[] keys = keyColumns.readVectors();
+        internKeys(keys, rowCount);
+        if (!isLeft || !plan.outer()) {
+            omitNullKeys(keys, rowCount);
+        }
+        RowStore store = isLeft ? left : right;
+        int firstRow = store.getRowCount();
+        store.appendRows((isLeft ? leftColumns : rightColumns).readVectors(), keyIds, rowCount);
+        if (plan.outer()) {
+            for (int row = 0; isLeft && row < rowCount; row++) {
+                scheduleLeftRows(keyIds[row]);
+            }
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (keyIds[row] != NONE) {
+                store.markNewRow(keyIds[row], firstRow + row);
+                scheduleKey(keyIds[row], finishedNanos);
+            }
+        }
+    }
+
+    @Override
+    public void finishStep(Step step) {
+        long endNanos = step.end().timeNanos();
+        int remainingCount = 0;
+        for (int i = 0; i < pendingKeyIds.size(); i++) {
+            int keyId = pendingKeyIds.getInt(i);
+            if (pendingNanos.getLong(keyId) < endNanos) {
+                pendingNanos.set(keyId, plan.outer() ? joinLeftRows(keyId, endNanos) : joinNewRows(keyId));
+            }
+            if (pendingNanos.getLong(keyId) != NEVER) {
+                pendingKeyIds.set(remainingCount++, keyId);
+            }
+        }
+        pendingKeyIds.size(remainingCount);
+        output.emitBatch();
+        finishedNanos = endNanos;
+        holdsRows = false;
+        if ((long) left.getRowCount() + right.getRowCount() > compactionRowCount) {
+            int[] liveKeyIds = listKeyIds(Long.MIN_VALUE);
+            compactRows(
+                    2 * liveKeyIds.length < keyTable.size()
+                            ? liveKeyIds
+                            : IntStream.range(0, keyTable.size()).toArray());
+        }
+    }
+
+    @Override
+    public boolean holdsRows() {
+        return holdsRows;
+    }
+
+    @Override
+    public long getPendingNanos() {
+        return pendingKeyIds.intStream().mapToLong(pendingNanos::getLong).min().orElse(NEVER);
+    }
+
+    @Override
+    public void writeSnapshot(ByteWriter target) {
+        writtenNanos = Long.MIN_VALUE;
+        writeDelta(target);
+    }
+
+    @Override
+    public void writeDelta(ByteWriter target) {
+        writeRows(target, listKeyIds(writtenNanos), writtenNanos);
+        writtenNanos = finishedNanos;
+    }
+
+    @Override
+    public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
+        for (ByteSlice part : snapshotAndDeltas) {
+            ByteReader source = new ByteReader(part);
+            int[] writtenKeyIds = new int[source.readVarintAsInt()];
+            Vector[] keys = keyTable.readKeys(source, writtenKeyIds.length);
+            int[] selected = filter.selectKeys(keys, writtenKeyIds.length);
+            internKeys(keyTable.gatherRows(keys, selected, selected.length), selected.length);
+            Arrays.fill(writtenKeyIds, NONE);
+            for (int i = 0; i < selected.length; i++) {
+                writtenKeyIds[selected[i]] = keyIds[i];
+            }
+            NamedSections sections = new NamedSections(source);
+            left.readRows(sections, writtenKeyIds);
+            right.readRows(sections, writtenKeyIds);
+            Arrays.stream(keyIds, 0, selected.length).forEach(this::scheduleLeftRows);
+        }
+    }
+
+    @Override
+    public KeyList listKeys() {
+        int[] liveKeyIds = listKeyIds(Long.MIN_VALUE);
+        return new KeyList() {
+            @Override
+            public int size() {
+                return liveKeyIds.length;
+            }
+
+            @Override
+            public Vector[] gatherKeys(int[] indexes) {
+                return keyTable.gatherKeys(toKeyIds(indexes), indexes.length);
+            }
+
+            @Override
+            public void writeSnapshot(ByteWriter target, int[] indexes) {
+                writeRows(target, toKeyIds(indexes), Long.MIN_VALUE);
+            }
+
+            private int[] toKeyIds(int[] indexes) {
+                return Arrays.stream(indexes).map(index -> liveKeyIds[index]).toArray();
+            }
+        };
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return keyTable.getRetainedBytes()
+                + left.getRetainedBytes()
+                + right.getRetainedBytes()
+                + (long) pendingNanos.elements().length * Long.BYTES
+                + (long) pendingKeyIds.elements().length * Integer.BYTES;
+    }
+
+    private static RowStore createStore(Join plan, int inputIndex) {
+        Stream<ColumnReference> values = plan.inputColumns().get(inputIndex).stream()
+                .map(NamedExpression::toReference)
+                .filter(column ->
+                        !column.equals(Join.INPUT_INDEX) && !plan.keys().contains(column));
+        return new RowStore(
+                Integer.toString(inputIndex),
+                Stream.concat(Stream.of(PhysicalOperator.TIME), values).toList());
+    }
+
+    private void internKeys(Vector[] keys, int count) {
+        if (count > 0) {
+            keyIds = IntArrays.grow(keyIds, count, 0);
+            keyTable.internKeys(keys, count, keyIds);
+            reserveKeys();
+        }
+    }
+
+    private void reserveKeys() {
+        left.reserveKeys(keyTable.size());
+        right.reserveKeys(keyTable.size());
+        while (pendingNanos.size() < keyTable.size()) {
+            pendingNanos.add(NEVER);
+        }
+    }
+
+    private void omitNullKeys(Vector[] keys, int rowCount) {
+        for (Vector key : keys) {
+            for (int row = 0; key.hasMarks() && row < rowCount; row++) {
+                keyIds[row] = key.getMark(row) == Vector.PRESENT ? keyIds[row] : NONE;
+            }
+        }
+    }
+
+    private void scheduleLeftRows(int keyId) {
+        if (plan.outer() && left.getFirstRow(keyId) != NONE) {
+            scheduleKey(keyId, addSaturated(left.getTime(left.getFirstRow(keyId)), range.getDelayNanos()));
+        }
+    }
+
+    private void scheduleKey(int keyId, long timeNanos) {
+        if (pendingNanos.set(keyId, timeNanos) == NEVER) {
+            pendingKeyIds.add(keyId);
+        }
+    }
+
+    /** Emits the results of an outer join up to {@code endNanos}, and returns the time of the key's next one. */
+    private long joinLeftRows(int keyId, long endNanos) {
+        long delayNanos = range.getDelayNanos();
+        long endLeftNanos = addSaturated(endNanos, -delayNanos);
+        // A restored snapshot also has the rows whose results were emitted before its last delta.
+        left.removeRowsBefore(keyId, addSaturated(finishedNanos, -delayNanos));
+        int row = left.getFirstRow(keyId);
+        for (; row != NONE && left.getTime(row) < endLeftNanos; row = left.getNextRow(row)) {
+            output.finishLeftRow(keyId, row, addPairs(keyId, row, range.upperNanos()));
+        }
+        left.removeRowsBefore(keyId, endLeftNanos);
+        return row == NONE ? NEVER : addSaturated(left.getTime(row), delayNanos);
+    }
+
+    /** Emits the pairs of an inner join whose later row is new, one event time after another, and returns {@link #NEVER}. */
+    private long joinNewRows(int keyId) {
+        int leftRow = left.takeFirstNewRow(keyId);
+        int rightRow = right.takeFirstNewRow(keyId);
+        boolean hasBothSides = left.getFirstRow(keyId) != NONE && right.getFirstRow(keyId) != NONE;
+        while (hasBothSides && (leftRow != NONE || rightRow != NONE)) {
+            long timeNanos = Math.min(
+                    leftRow == NONE ? NEVER : left.getTime(leftRow),
+                    rightRow == NONE ? NEVER : right.getTime(rightRow));
+            if (right.isAtOrBefore(rightRow, timeNanos)) {
+                addEarlierLeftRows(keyId, rightRow, timeNanos);
+            }
+            while (right.isAtOrBefore(rightRow, timeNanos)) {
+                rightRow = right.getNextRow(rightRow);
+            }
+            for (; left.isAtOrBefore(leftRow, timeNanos); leftRow = left.getNextRow(leftRow)) {
+                addPairs(keyId, leftRow, Math.min(range.upperNanos(), 0));
+            }
+        }
+        return NEVER;
+    }
+
+    /** Pairs the right rows at {@code timeNanos}, which begin at {@code firstRightRow}, with the earlier left rows in range. */
+    private void addEarlierLeftRows(int keyId, int firstRightRow, long timeNanos) {
+        left.removeRowsBefore(keyId, addSaturated(timeNanos, -range.getDelayNanos()));
+        long lastLeftNanos = addSaturated(timeNanos, -Math.max(range.lowerNanos(), 1));
+        for (int row = left.getFirstRow(keyId); left.isAtOrBefore(row, lastLeftNanos); row = left.getNextRow(row)) {
+            for (int match = firstRightRow; right.isAtOrBefore(match, timeNanos); match = right.getNextRow(match)) {
+                output.addPair(keyId, row, match);
+            }
+        }
+    }
+
+    /** Pairs {@code leftRow} with its matches up to {@code upperNanos} after it, and returns true if there are any. */
+    private boolean addPairs(int keyId, int leftRow, long upperNanos) {
+        long leftNanos = left.getTime(leftRow);
+        long lastNanos = addSaturated(leftNanos, upperNanos);
+        expireRightRows(keyId, leftNanos);
+        int firstMatch = right.getFirstRow(keyId);
+        for (int match = firstMatch; right.isAtOrBefore(match, lastNanos); match = right.getNextRow(match)) {
+            output.addPair(keyId, leftRow, match);
+        }
+        return right.isAtOrBefore(firstMatch, lastNanos);
+    }
+
+    /** Removes the right rows that no left row from {@code leftNanos} on can match. */
+    private void expireRightRows(int keyId, long leftNanos) {
+        if (range.asOf()) {
+            right.removeSupersededRows(keyId, addSaturated(leftNanos, range.upperNanos()));
+        }
+        if (range.lowerNanos() != JoinRange.UNBOUNDED) {
+            right.removeRowsBefore(keyId, addSaturated(leftNanos, range.lowerNanos()));
+        }
+    }
+
+    /** Removes the rows that no result needs any longer, and returns the keys that have a row from {@code timeNanos} on. */
+    private int[] listKeyIds(long timeNanos) {
+        long firstLeftNanos = addSaturated(finishedNanos, -range.getDelayNanos());
+        IntArrayList selected = new IntArrayList();
+        for (int keyId = 0; keyId < keyTable.size(); keyId++) {
+            left.removeRowsBefore(keyId, firstLeftNanos);
+            expireRightRows(keyId, plan.outer() ? firstLeftNanos : finishedNanos);
+            if (left.hasRowFrom(keyId, timeNanos) || right.hasRowFrom(keyId, timeNanos)) {
+                selected.add(keyId);
+            }
+        }
+        return selected.toIntArray();
+    }
+
+    /** Frees the removed rows and all keys but {@code retainedKeyIds}. Enough rows precede the next call to amortize it. */
+    private void compactRows(int[] retainedKeyIds) {
+        left.compactRows(retainedKeyIds);
+        right.compactRows(retainedKeyIds);
+        if (retainedKeyIds.length < keyTable.size()) {
+            keyTable.retainKeys(retainedKeyIds, retainedKeyIds.length);
+            pendingKeyIds.clear();
+            pendingNanos.clear();
+            reserveKeys();
+            IntStream.range(0, keyTable.size()).forEach(this::scheduleLeftRows);
+        }
+        compactionRowCount = 2L * (left.getRowCount() + right.getRowCount()) + keyTable.size() + MIN_COMPACTION_ROWS;
+    }
+
+    private void writeRows(ByteWriter target, int[] writtenKeyIds, long timeNanos) {
+        target.writeVarint(writtenKeyIds.length);
+        keyTable.writeKeys(target, writtenKeyIds, writtenKeyIds.length);
+        left.writeRows(target, writtenKeyIds, timeNanos);
+        right.writeRows(target, writtenKeyIds, timeNanos);
+    }
+}
