@@ -97,7 +97,7 @@ public final class Scenario {
                 spillDirectory);
         cluster = new SimulatedCluster(simulator, settings);
         feed = new SimulatedFeed(simulator, cluster.getLog());
-        client = new SimulatedClient(simulator, cluster);
+        client = new SimulatedClient(simulator, cluster, seed);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
         standbyFaults = new StandbyFaults(simulator, cluster, client);
         maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);
