@@ -8,12 +8,20 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>bullpen-functions</artifactId>
-  <description>The library of scalar functions</description>
+  <description>The library of scalar and aggregate functions</description>
 
   <dependencies>
     <dependency>
       <groupId>io.bullpen</groupId>
       <artifactId>bullpen-data</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -57,9 +57,7 @@ final class ColumnBindings {
     }
 
     AggregateCall resolveCall(AggregateCall call) {
-        Expression argument = call.argument();
-        return new AggregateCall(
-                call.name(), call.function(), argument == null ? null : resolveExpression(argument), call.type());
+        return call.mapArguments(this::resolveExpression);
     }
 
     /** Returns the bindings after a projection to {@code columns}. */

@@ -76,7 +76,7 @@ final class Digest {
             case ColumnReference column -> writeParts(target, "column", column.name(), column.type());
             case Literal literal -> writeParts(target, "literal", toList(literal.text()), literal.type());
             case Call call -> writeParts(target, call.function(), call.arguments(), call.type());
-            case AggregateCall call -> writeParts(target, call.function(), toList(call.argument()), call.type());
+            case AggregateCall call -> writeParts(target, call.function(), call.listArguments(), call.type());
             case OverCall call
             when call.frame().excludesLaterPeers() ->
                 writeParts(

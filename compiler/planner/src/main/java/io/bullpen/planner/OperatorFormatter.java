@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.JoinRange;
@@ -84,7 +85,11 @@ final class OperatorFormatter {
                         + formatAggregation(merge.keys(), merge.calls());
             }
             case PhysicalOperator.RowNumber rowNumber -> {
-                labelsByColumnName.put(rowNumber.rank().name(), "row_number");
+                for (RankFunction function : RankFunction.values()) {
+                    labelsByColumnName.put(
+                            function.deriveColumn(rowNumber.rank()).name(),
+                            function.name().toLowerCase(Locale.ROOT));
+                }
                 yield "RowNumber keys=" + formatExpressions(rowNumber.keys());
             }
             case PhysicalOperator.Union union -> {
@@ -237,7 +242,9 @@ final class OperatorFormatter {
     }
 
     private String formatCall(AggregateCall call) {
-        return call.function() + "(" + (call.argument() == null ? "*" : formatExpression(call.argument())) + ")";
+        String arguments =
+                call.listArguments().stream().map(this::formatExpression).collect(Collectors.joining(", "));
+        return call.function() + "(" + (arguments.isEmpty() ? "*" : arguments) + ")";
     }
 
     private static String formatFrame(Frame frame) {

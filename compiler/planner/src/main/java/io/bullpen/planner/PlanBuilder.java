@@ -156,7 +156,7 @@ final class PlanBuilder {
         boolean grouped = input.placement().equals(source.getProvided().routing());
         return addRankFilter(source.addPipeline(input.pipeline()), segment)
                 .addExchange(new Exchange(grouped ? null : input.placement(), input.order()))
-                .addOperator(new PhysicalOperator.RowNumber(input.keys(), segment.rank()));
+                .addOperator(new PhysicalOperator.RowNumber(input.keys(), segment.sortValues(), segment.rank()));
     }
 
     private static PlanNode addRankFilter(PlanNode rows, Segment.Rank segment) {

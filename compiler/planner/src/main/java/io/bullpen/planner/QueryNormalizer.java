@@ -1,6 +1,7 @@
 package io.bullpen.planner;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -88,9 +89,7 @@ final class QueryNormalizer {
     }
 
     static List<Expression> listArguments(List<AggregateCall> calls) {
-        return calls.stream()
-                .flatMap(call -> Stream.ofNullable(call.argument()))
-                .toList();
+        return calls.stream().flatMap(call -> call.listArguments().stream()).toList();
     }
 
     private void addNode(LogicalNode node) {
@@ -239,15 +238,21 @@ final class QueryNormalizer {
     }
 
     private void addTopN(LogicalNode.WindowTopN topN) {
-        Segment.Input input = finishInput(
-                topN,
-                bindings.resolveExpressions(
-                        topN.order().stream().map(SortKey::expression).toList()));
+        List<Expression> sortValues = bindings.resolveExpressions(
+                topN.order().stream().map(SortKey::expression).toList());
+        Segment.Input input = finishInput(topN, sortValues);
         inputName = Digest.createName(
                 "rank", inputName, Objects.requireNonNull(input.order()).tieBreakers());
-        ColumnReference rank = bindColumn(topN.rank(), "row_number");
-        segments.add(new Segment.Rank(input, rank, topN.limit()));
-        eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(rank)));
+        ColumnReference rowNumber = new ColumnReference(Digest.createName("row_number", inputName), SqlType.BIGINT);
+        ColumnReference rank = topN.function().deriveColumn(rowNumber);
+        bindings.bindColumn(topN.rank().name(), rank);
+        boolean limitsRows = switch (topN.function()) {
+            case ROW_NUMBER -> true;
+            case RANK -> !sortValues.isEmpty();
+            case DENSE_RANK -> false;
+        };
+        segments.add(new Segment.Rank(input, sortValues, rowNumber, limitsRows ? topN.limit() : 0));
+        eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(rowNumber)));
         addComparison(ScalarFunction.LESS_OR_EQUAL, rank, Literal.of(topN.limit(), SqlType.BIGINT));
     }
 
@@ -353,11 +358,10 @@ final class QueryNormalizer {
     }
 
     private AggregateCall bindCall(AggregateCall call, String physicalName) {
-        AggregateCall named = new AggregateCall(physicalName, call.function(), call.argument(), call.type());
+        AggregateCall named = call.withName(physicalName);
         bindings.bindColumn(call.name(), named.toReference());
-        switch (call.function()) {
-            case SUM, AVG, VAR_POP, VAR_SAMP, EMA -> fallibleColumns.add(named.toReference());
-            case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE, LAG -> {}
+        if (call.function().hasTrait(AggregateDefinition.Trait.FALLIBLE)) {
+            fallibleColumns.add(named.toReference());
         }
         return named;
     }

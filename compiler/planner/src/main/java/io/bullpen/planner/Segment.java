@@ -51,8 +51,8 @@ sealed interface Segment {
     /** The columns that hold the bounds of a window. */
     record WindowBounds(ColumnReference start, ColumnReference end) {}
 
-    /** Ends in the numbering of window results, of which the next segment removes those above {@code limit}. */
-    record Rank(Input input, ColumnReference rank, int limit) implements Segment {}
+    /** Ends in the numbering of window results, of which the next segment needs only the first {@code limit} and their peers, or all if it is 0. */
+    record Rank(Input input, List<Expression> sortValues, ColumnReference rank, int limit) implements Segment {}
 
     /** Is the first segment of a query or a branch, and ends in a join or a union with one input per branch. */
     record Combination(

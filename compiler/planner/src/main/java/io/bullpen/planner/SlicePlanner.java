@@ -2,6 +2,7 @@ package io.bullpen.planner;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.KeyGroups;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.KeySplit;
@@ -115,9 +116,10 @@ final class SlicePlanner {
                 return Optional.of(
                         "EMA rounds after every row, so a slice needs the final result of the slice before it");
             }
-            if (function == AggregateFunction.COUNT_DISTINCT
+            if (function.hasTrait(AggregateDefinition.Trait.RETAINS_VALUES)
                     && started.call().frame().preceding() == Frame.UNBOUNDED) {
-                return Optional.of("COUNT(DISTINCT) over an unbounded frame would send every value to every slice");
+                String name = function == AggregateFunction.COUNT_DISTINCT ? "COUNT(DISTINCT)" : function.name();
+                return Optional.of(name + " over an unbounded frame would send every value to every slice");
             }
         }
         return Optional.empty();

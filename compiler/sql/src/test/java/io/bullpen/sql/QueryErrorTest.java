@@ -29,7 +29,7 @@ class QueryErrorTest {
             SELECT i::BIGINT + ^x FROM events | 42703 | events.b, events.i
             SELECT ^symbol FROM trades t JOIN symbols s ON t.symbol = s.symbol | 42702 | t.symbol, s.symbol
             SELECT 1 + ^SQRT(s) FROM events | 42804 | CAST
-            SELECT ^ROUND(d, i) FROM events | 42804 | literal
+            SELECT ^ROUND(d, i) FROM events | 42804 | constant
             SELECT ^d::numeric FROM events | 42804 | DECIMAL(18, 4)
             SELECT ^ABS(i, 1) FROM events | 42883 | pass 1
             SELECT ^t - t FROM events | 42804 | TIMESTAMPDIFF

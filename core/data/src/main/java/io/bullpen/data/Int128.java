@@ -1,12 +1,12 @@
 package io.bullpen.data;
 
 /** Arithmetic on 128-bit integers that are passed as a high and a low word, so that nothing is allocated. */
-final class Int128 {
+public final class Int128 {
     private static final long LOW_HALF = 0xFFFF_FFFFL;
 
     private Int128() {}
 
-    static long addHigh(long leftHigh, long leftLow, long rightHigh, long rightLow) {
+    public static long addHigh(long leftHigh, long leftLow, long rightHigh, long rightLow) {
         return leftHigh + rightHigh + (Long.compareUnsigned(leftLow + rightLow, leftLow) < 0 ? 1 : 0);
     }
 

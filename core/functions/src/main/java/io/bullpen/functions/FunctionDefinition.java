@@ -11,6 +11,7 @@ import java.util.function.Predicate;
  * @param names the upper-case names in SQL
  * @param failureCondition true for each call whose kernel may yield an error. The planner reorders only filters that
  *     cannot fail, so a change to the condition of a released function changes the plans of stored queries.
+ * @param kernelFactory throws a {@code QueryException} for invalid constants, which the binder reports
  */
 public record FunctionDefinition(
         List<String> names,

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Parameter {
     /** Any expression of a type. */
     enum Value implements Parameter {
+        /** A value of any type that a column can have. */
+        ANY,
         /** Any number, which keeps its type. */
         NUMBER,
         /** An INT or a BIGINT. */
@@ -20,6 +22,11 @@ public sealed interface Parameter {
 
     /** A literal from {@code minimum} to {@code maximum}, inclusive. */
     record IntegerLiteral(int minimum, int maximum) implements Parameter {}
+
+    /** A constant from 0 to 1, which is converted to the DOUBLE of its first {@link #SCALE} decimal places. */
+    record Fraction() implements Parameter {
+        public static final int SCALE = 9;
+    }
 
     record StringLiteral() implements Parameter {}
 

@@ -15,7 +15,7 @@ import java.util.function.Function;
 /** String functions. They decode their arguments, which usually happens once per distinct value and not per row. */
 public final class StringFunctions {
     /** Nested calls can lengthen a string exponentially. */
-    private static final int MAX_RESULT_LENGTH = 2 << 20;
+    static final int MAX_RESULT_LENGTH = 2 << 20;
 
     /** Takes a value, a pattern and an escape character. */
     public static final FunctionDefinition LIKE = defineFunction("LIKE")

@@ -3,10 +3,14 @@ package io.bullpen.sql.binder;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.expression.SortKey;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,15 +29,22 @@ import org.jspecify.annotations.Nullable;
  * A call of an aggregate function with its modifiers.
  *
  * @param nullTreatment IGNORE_NULLS, RESPECT_NULLS, or null if the call has neither
+ * @param withinGroup the terms of {@code WITHIN GROUP (ORDER BY ...)}
  */
 record AggregateSyntax(
-        SqlCall call, @Nullable SqlNode filter, @Nullable SqlKind nullTreatment) {
-    private static final Set<String> OVER_ONLY_NAMES = Set.of("LAG", "EMA", "ROW_NUMBER");
-    private static final Set<SqlKind> MODIFIERS = Set.of(SqlKind.FILTER, SqlKind.IGNORE_NULLS, SqlKind.RESPECT_NULLS);
+        SqlCall call,
+        @Nullable SqlNode filter,
+        @Nullable SqlKind nullTreatment,
+        @Nullable SqlNodeList withinGroup) {
+    private static final Set<String> OVER_ONLY_NAMES = Set.of("LAG", "EMA", "ROW_NUMBER", "RANK", "DENSE_RANK");
+    private static final Set<SqlKind> MODIFIERS =
+            Set.of(SqlKind.FILTER, SqlKind.IGNORE_NULLS, SqlKind.RESPECT_NULLS, SqlKind.WITHIN_GROUP);
 
     static boolean isAggregate(SqlCall call) {
         String name = SqlNodes.getFunctionName(call);
-        return MODIFIERS.contains(call.getKind()) || OVER_ONLY_NAMES.contains(name) || findFunction(name) != null;
+        return MODIFIERS.contains(call.getKind())
+                || OVER_ONLY_NAMES.contains(name)
+                || AggregateFunction.findFunction(name).isPresent();
     }
 
     /** Returns true if {@code select} has HAVING or selects an aggregate. It does not recurse, because a chain may be long. */
@@ -58,27 +69,23 @@ record AggregateSyntax(
         SqlCall call = modifiedCall;
         SqlNode filter = null;
         SqlKind nullTreatment = null;
+        SqlNodeList withinGroup = null;
         for (; MODIFIERS.contains(call.getKind()); call = call.operand(0)) {
-            if (call.getKind() == SqlKind.FILTER) {
-                filter = call.operand(1);
-            } else {
-                nullTreatment = call.getKind();
+            switch (call.getKind()) {
+                case FILTER -> filter = call.operand(1);
+                case WITHIN_GROUP -> withinGroup = call.operand(1);
+                default -> nullTreatment = call.getKind();
             }
         }
-        return new AggregateSyntax(call, filter, nullTreatment);
-    }
-
-    private static @Nullable AggregateFunction findFunction(String name) {
-        return switch (name) {
-            case "COUNT", "SUM", "AVG", "MIN", "MAX", "FIRST_VALUE", "LAST_VALUE" -> AggregateFunction.valueOf(name);
-            case "VAR_POP", "STDDEV_POP" -> AggregateFunction.VAR_POP;
-            case "VAR_SAMP", "VARIANCE", "STDDEV_SAMP", "STDDEV" -> AggregateFunction.VAR_SAMP;
-            default -> null;
-        };
+        return new AggregateSyntax(call, filter, nullTreatment, withinGroup);
     }
 
     String getName() {
         return SqlNodes.getFunctionName(call);
+    }
+
+    boolean ignoresNulls() {
+        return nullTreatment == SqlKind.IGNORE_NULLS;
     }
 
     /** Binds the arguments. {@code COUNT(*)} has none. */
@@ -87,6 +94,11 @@ record AggregateSyntax(
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     getName() + " does not support DISTINCT; group by the value in a subquery");
+        }
+        if ((withinGroup == null ? 0 : withinGroup.size()) != (getName().startsWith("PERCENTILE_") ? 1 : 0)) {
+            throw new QueryException(
+                    SqlState.SYNTAX_ERROR,
+                    "PERCENTILE_CONT(fraction) and PERCENTILE_DISC(fraction) require WITHIN GROUP (ORDER BY value), and no other function takes it");
         }
         boolean isStar =
                 call.operandCount() == 1 && call.operand(0) instanceof SqlIdentifier identifier && identifier.isStar();
@@ -106,21 +118,47 @@ record AggregateSyntax(
      */
     Expression bindAggregate(Function<SqlNode, Expression> binder, Function<AggregateCall, Expression> registrar) {
         AggregateFunction function = resolveFunction();
-        Arguments arguments = bindArguments(binder).requireCount(function == AggregateFunction.COUNT ? 0 : 1, 1);
-        Expression value = switch (function) {
-            case SUM, AVG, VAR_POP, VAR_SAMP -> arguments.getNumber(0);
-            default -> arguments.hasValue(0) ? arguments.getValue(0) : Literals.ofInt(1);
-        };
-        SqlType type = switch (function) {
-            case COUNT, COUNT_DISTINCT -> SqlType.BIGINT;
-            case SUM -> TypeRules.deriveSumType(value.type());
-            case AVG -> TypeRules.deriveAverageType(value.type());
-            case VAR_POP, VAR_SAMP -> SqlType.DOUBLE;
-            default -> value.type();
-        };
-        Expression argument = arguments.hasValue(0) || filter != null ? applyFilter(value, binder) : null;
-        Expression result = registrar.apply(new AggregateCall("", function, argument, type));
+        AggregateDefinition definition = function.getDefinition();
+        Arguments arguments = normalizeArguments(bindArguments(binder));
+        if (function == AggregateFunction.COUNT && !arguments.hasValue(0)) {
+            Expression selected = filter == null ? null : applyFilter(Literals.ofInt(1), binder);
+            return registrar.apply(new AggregateCall("", function, selected, SqlType.BIGINT));
+        }
+        List<Expression> values = withinGroup == null
+                ? LibraryCalls.convertArguments(definition.parameters(), arguments)
+                : bindPercentile(arguments, SqlNodes.bindSortKey(withinGroup.getFirst(), binder));
+        Expression result = registrar.apply(new AggregateCall(
+                "",
+                function,
+                applyFilter(values.getFirst(), binder),
+                values.size() > 1 ? values.get(1) : null,
+                definition.typeRule().apply(values.getFirst().type())));
         return getName().startsWith("STDDEV") ? LibraryCalls.buildCall(ScalarFunction.SQRT, result) : result;
+    }
+
+    /** Converts the arguments of an abbreviation to those of its function. As in Flink SQL, PERCENTILE is a DOUBLE. */
+    private static Arguments normalizeArguments(Arguments arguments) {
+        return new Arguments(
+                arguments.function(),
+                switch (arguments.function()) {
+                    case "MEDIAN" -> List.of(arguments.requireCount(1).getNumber(0), Literal.of(0.5, SqlType.DOUBLE));
+                    case "PERCENTILE" -> List.of(arguments.requireCount(2).getDouble(0), arguments.getValue(1));
+                    default -> arguments.values();
+                });
+    }
+
+    /** Returns the value and the fraction. A discrete percentile is not symmetric, so its sign carries the direction. */
+    private List<Expression> bindPercentile(Arguments arguments, SortKey key) {
+        boolean continuous = resolveFunction() == AggregateFunction.PERCENTILE_CONT;
+        BigDecimal fraction = arguments.requireCount(1).getFraction(0);
+        if (key.descending()) {
+            fraction = continuous || fraction.signum() == 0 ? BigDecimal.ONE.subtract(fraction) : fraction.negate();
+        }
+        return List.of(
+                continuous
+                        ? Coercions.requireNumber(key.expression(), "the ORDER BY value of PERCENTILE_CONT")
+                        : Coercions.requireStorable(key.expression()),
+                Literal.of(fraction.doubleValue(), SqlType.DOUBLE));
     }
 
     /** Makes {@code value} NULL in the rows that FILTER excludes, which suits every function that skips NULLs. */
@@ -130,11 +168,11 @@ record AggregateSyntax(
 
     /** Returns the function, and refuses one that requires OVER or does not exist. */
     AggregateFunction resolveFunction() {
-        AggregateFunction function = findFunction(getName());
+        AggregateFunction function = AggregateFunction.findFunction(getName()).orElse(null);
         if (function == null) {
             String correction = OVER_ONLY_NAMES.contains(getName())
                     ? "add OVER (PARTITION BY key ORDER BY time_column)"
-                    : "use an aggregate, LAG, EMA or ROW_NUMBER";
+                    : "use an aggregate, LAG, EMA, RANK, DENSE_RANK or ROW_NUMBER";
             throw new QueryException(
                     SqlState.UNDEFINED_FUNCTION,
                     "function %s is not supported here; %s".formatted(getName(), correction));

@@ -3,9 +3,12 @@ package io.bullpen.sql.binder;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.Parameter;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.lexer.Intervals;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 
@@ -66,6 +69,14 @@ record Arguments(String function, List<Expression> values) {
 
     int getIntConstant(int index, int minimum, int maximum) {
         return (int) Literals.requireInteger(values.get(index), describeArgument(index), minimum, maximum);
+    }
+
+    BigDecimal getFraction(int index) {
+        BigDecimal fraction = new BigDecimal(getConstant(index, SqlType.DOUBLE));
+        if (fraction.signum() < 0 || fraction.compareTo(BigDecimal.ONE) > 0) {
+            throw createValueError(index, fraction.toString(), "a fraction from 0 to 1");
+        }
+        return fraction.setScale(Parameter.Fraction.SCALE, RoundingMode.DOWN);
     }
 
     String getKeyword(int index, List<String> choices) {

@@ -6,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.sql.lexer.Timestamps;
 import java.util.List;
@@ -46,7 +47,7 @@ final class Arithmetic {
         return new Call(ScalarFunction.NEGATE, List.of(number), number.type());
     }
 
-    /** Adds or subtracts an interval and a timestamp, or multiplies an interval by a literal. */
+    /** Adds or subtracts an interval to or from a timestamp or an interval, or multiplies it by a constant. */
     static Expression applyInterval(ScalarFunction function, Expression operand, long nanos) {
         if (function == ScalarFunction.MULTIPLY) {
             long maximum = Long.MAX_VALUE / Math.max(1, Math.abs(nanos));
@@ -55,6 +56,11 @@ final class Arithmetic {
         }
         if (function != ScalarFunction.ADD && function != ScalarFunction.SUBTRACT) {
             throw new QueryException(SqlState.DATATYPE_MISMATCH, "cannot divide by an INTERVAL; use TIMESTAMPDIFF");
+        }
+        if (operand.type().kind() == TypeKind.INTERVAL) {
+            Literal left = Literal.of(Literals.requireIntervalNanos(operand, "the interval"), SqlType.BIGINT);
+            Call total = new Call(function, List.of(left, Literal.of(nanos, SqlType.BIGINT)), SqlType.BIGINT);
+            return Literals.ofInterval(Literals.requireInteger(total, "the interval", -Long.MAX_VALUE, Long.MAX_VALUE));
         }
         Expression timestamp = Coercions.requireTimestamp(operand, "the operand beside an INTERVAL");
         SqlType type = SqlType.ofTimestamp(Math.max(timestamp.type().precision(), Timestamps.computePrecision(nanos)));

@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -19,7 +20,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -121,14 +121,11 @@ final class BindingContext {
 
     /** Declares the result column of {@code call}. No window or frame is empty, so most calls are NULL only for NULLs. */
     AggregateCall nameCall(AggregateCall call) {
-        boolean nullable = switch (call.function()) {
-            case COUNT, COUNT_DISTINCT -> false;
-            case LAG, VAR_SAMP -> true;
-            default -> isNullable(Objects.requireNonNull(call.argument()));
-        };
+        boolean nullable = call.function().hasTrait(AggregateDefinition.Trait.NULLABLE)
+                || (!call.function().hasTrait(AggregateDefinition.Trait.COUNTING)
+                        && call.listArguments().stream().anyMatch(this::isNullable));
         String label = call.function().name().toLowerCase(Locale.ROOT);
-        return new AggregateCall(
-                createColumn(label, call.type(), nullable).name(), call.function(), call.argument(), call.type());
+        return call.withName(createColumn(label, call.type(), nullable).name());
     }
 
     ColumnReference createUngroupedBound(String label, SqlType type) {

@@ -59,6 +59,11 @@ final class DerivedFunctions {
                     case "LPAD", "RPAD" -> buildPadding(arguments.requireCount(2, 3));
                     case "BTRIM" -> buildTrim(arguments);
                     case "ILIKE" -> buildCaseInsensitiveLike(arguments.requireCount(2, 3));
+                    case "REGEXP_EXTRACT" -> {
+                        Expression group = LibraryCalls.buildCall(ScalarFunction.REGEXP_GROUP, arguments);
+                        yield Conditions.buildGuard(
+                                callFunction("REGEXP_LIKE", arguments.getString(0), arguments.getValue(1)), group);
+                    }
                     case "CONCAT", "||" -> buildConcat(arguments.requireCount(1, ScalarFunctions.MAX_ARGUMENT_COUNT));
                     case "CONCAT_WS" -> buildSeparatedConcat(arguments.requireCount(2, MAX_CONCATENATED_COUNT));
                     case "EXTRACT", "DATE_PART" ->

@@ -47,7 +47,7 @@ final class DialectRewriter {
             cast (, ceil (, ceiling (, extract (, filter (, floor (, substring (, trim (, unnest (, ( both,
             ( leading, ( trailing, as of, current row, fetch first, fetch next, for system_time, ignore nulls,
             nulls first, nulls last, partition by, respect nulls, row only, rows only, unbounded following,
-            unbounded preceding""");
+            unbounded preceding, within group""");
 
     /** A line of output, and the token that it stands for. */
     record Line(String text, Token token) {}
@@ -233,7 +233,7 @@ final class DialectRewriter {
         boolean followsName =
                 !lines.isEmpty() && (lines.getLast().text().startsWith("\"") || isKeywordPair(previous, token));
         int start = followsName ? lines.size() - 1 : lines.size();
-        boolean continuesOperand = previous.matches("over") || previous.matches("filter");
+        boolean continuesOperand = previous.matches("over") || previous.matches("filter") || previous.matches("group");
         boolean isSubquery =
                 cursor.peekToken().matches("select") || cursor.peekToken().matches("with");
         boolean isWindow = previous.matches("over") || (previous.matches("as") && !isSubquery);

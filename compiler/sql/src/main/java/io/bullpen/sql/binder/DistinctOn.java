@@ -2,6 +2,7 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
 import java.util.List;
@@ -34,6 +35,11 @@ record DistinctOn(List<SqlNode> keys, List<SqlNode> order) {
                 .map(term -> SqlNodes.bindSortKey(term, termBinder))
                 .toList();
         return input -> input.withNode(new LogicalNode.WindowTopN(
-                input.node(), boundKeys, sortKeys, 1, context.createColumn("rank", SqlType.BIGINT, false)));
+                input.node(),
+                boundKeys,
+                sortKeys,
+                1,
+                context.createColumn("rank", SqlType.BIGINT, false),
+                RankFunction.ROW_NUMBER));
     }
 }

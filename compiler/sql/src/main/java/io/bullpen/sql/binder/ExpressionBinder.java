@@ -28,6 +28,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the names in a scalar expression and types it. Aggregates and OVER calls go to the enclosing query. */
 final class ExpressionBinder {
@@ -35,22 +36,30 @@ final class ExpressionBinder {
     private final NameScope scope;
     private final Function<SqlCall, Expression> aggregateBinder;
     private final Function<SqlCall, Expression> overBinder;
+    private final Function<SqlIdentifier, @Nullable SqlNode> aliasResolver;
     private int depth;
 
     /** Creates a binder for a clause that allows neither aggregates nor OVER calls. */
     ExpressionBinder(BindingContext context, NameScope scope) {
-        this(context, scope, _ -> refuseCall("an aggregate", "HAVING"), _ -> refuseCall("an OVER call", "QUALIFY"));
+        this(
+                context,
+                scope,
+                _ -> refuseCall("an aggregate", "HAVING"),
+                _ -> refuseCall("an OVER call", "QUALIFY"),
+                _ -> null);
     }
 
     private ExpressionBinder(
             BindingContext context,
             NameScope scope,
             Function<SqlCall, Expression> aggregateBinder,
-            Function<SqlCall, Expression> overBinder) {
+            Function<SqlCall, Expression> overBinder,
+            Function<SqlIdentifier, @Nullable SqlNode> aliasResolver) {
         this.context = context;
         this.scope = scope;
         this.aggregateBinder = aggregateBinder;
         this.overBinder = overBinder;
+        this.aliasResolver = aliasResolver;
     }
 
     private static Expression refuseCall(String description, String clause) {
@@ -61,11 +70,16 @@ final class ExpressionBinder {
     }
 
     ExpressionBinder withAggregates(Function<SqlCall, Expression> binder) {
-        return new ExpressionBinder(context, scope, binder, overBinder);
+        return new ExpressionBinder(context, scope, binder, overBinder, aliasResolver);
     }
 
     ExpressionBinder withOverCalls(Function<SqlCall, Expression> binder) {
-        return new ExpressionBinder(context, scope, aggregateBinder, binder);
+        return new ExpressionBinder(context, scope, aggregateBinder, binder, aliasResolver);
+    }
+
+    /** Returns a binder that replaces a name by the expression that {@code resolver} returns for it, if any. */
+    ExpressionBinder withAliases(Function<SqlIdentifier, @Nullable SqlNode> resolver) {
+        return new ExpressionBinder(context, scope, aggregateBinder, overBinder, resolver);
     }
 
     Expression bindExpression(SqlNode node) {
@@ -78,7 +92,7 @@ final class ExpressionBinder {
             depth++;
             ExpressionLimits.requireDepth(depth);
             Expression expression = switch (node) {
-                case SqlIdentifier identifier -> scope.resolveField(identifier).expression();
+                case SqlIdentifier identifier -> bindName(identifier);
                 case SqlLiteral literal -> bindLiteral(literal);
                 case SqlCall call -> ExpressionLimits.requireWithinLimits(bindCall(call));
                 default ->
@@ -104,6 +118,13 @@ final class ExpressionBinder {
             expressions.add(bindExpression(node));
         }
         return expressions;
+    }
+
+    private Expression bindName(SqlIdentifier name) {
+        SqlNode aliased = aliasResolver.apply(name);
+        return aliased == null
+                ? scope.resolveField(name).expression()
+                : withAliases(_ -> null).bindExpression(aliased);
     }
 
     private static Literal bindLiteral(SqlLiteral literal) {

@@ -19,7 +19,14 @@ final class LibraryCalls {
     }
 
     static Expression buildCall(ScalarFunction function, Arguments arguments) {
-        List<Parameter> parameters = function.getDefinition().parameters();
+        Call call = Call.ofLibraryFunction(
+                function, convertArguments(function.getDefinition().parameters(), arguments));
+        // Creating a kernel validates its constants.
+        var _ = function.getDefinition().kernelFactory().apply(call.toFunctionCall());
+        return call;
+    }
+
+    static List<Expression> convertArguments(List<Parameter> parameters, Arguments arguments) {
         int optionalCount = (int) parameters.stream()
                 .filter(Parameter.Omissible.class::isInstance)
                 .count();
@@ -31,15 +38,14 @@ final class LibraryCalls {
             values.add(Literals.ofString(defaultText));
         }
         Arguments completed = new Arguments(arguments.function(), values);
-        return Call.ofLibraryFunction(
-                function,
-                IntStream.range(0, values.size())
-                        .mapToObj(index -> convertArgument(completed, index, parameters.get(index)))
-                        .toList());
+        return IntStream.range(0, values.size())
+                .mapToObj(index -> convertArgument(completed, index, parameters.get(index)))
+                .toList();
     }
 
     private static Expression convertArgument(Arguments arguments, int index, Parameter parameter) {
         return switch (parameter) {
+            case Parameter.Value.ANY -> arguments.getValue(index);
             case Parameter.Value.NUMBER -> arguments.getNumber(index);
             case Parameter.Value.INTEGER -> arguments.getInteger(index);
             case Parameter.Value.DOUBLE -> arguments.getDouble(index);
@@ -47,6 +53,7 @@ final class LibraryCalls {
             case Parameter.Value.TIMESTAMP -> arguments.getTimestamp(index);
             case Parameter.IntegerLiteral(int minimum, int maximum) ->
                 Literals.ofInt(arguments.getIntConstant(index, minimum, maximum));
+            case Parameter.Fraction _ -> Literal.of(arguments.getFraction(index).doubleValue(), SqlType.DOUBLE);
             case Parameter.StringLiteral _ -> Literals.ofString(arguments.getConstant(index, SqlType.VARCHAR));
             case Parameter.Keyword keyword -> Literals.ofString(arguments.getKeyword(index, keyword.choices()));
             case Parameter.IntervalUnit _ -> Literals.ofInterval(arguments.getUnitNanos(index));

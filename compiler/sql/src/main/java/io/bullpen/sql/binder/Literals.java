@@ -129,11 +129,12 @@ final class Literals {
     /** Returns the text of {@code expression} as a non-null constant of {@code type}. */
     static String requireConstant(Expression expression, SqlType type, String description) {
         Expression value = ParameterInference.resolvePlaceholder(expression, InferredParameter.of(type));
-        Literal converted = value instanceof Literal literal ? tryConvert(literal, type) : null;
+        Literal folded = ConstantFolder.tryFold(value);
+        Literal converted = folded == null ? null : tryConvert(folded, type);
         String text = converted == null ? null : converted.text();
         if (text == null) {
             throw new QueryException(
-                    SqlState.DATATYPE_MISMATCH, "%s must be a literal of type %s".formatted(description, type));
+                    SqlState.DATATYPE_MISMATCH, "%s must be a constant of type %s".formatted(description, type));
         }
         return text;
     }

@@ -1,12 +1,14 @@
 package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.aggregate.Aggregates;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
@@ -24,7 +26,7 @@ import org.apache.calcite.sql.SqlNodeList;
 final class OverBinder {
     private static final Frame ALL_PRECEDING_ROWS = new Frame(Frame.Unit.ROWS, Frame.UNBOUNDED);
 
-    private record Ranking(List<Expression> keys, List<SortKey> order) {}
+    private record Ranking(RankFunction function, List<Expression> keys, List<SortKey> order) {}
 
     private final BindingContext context;
     private final Relation input;
@@ -67,25 +69,41 @@ final class OverBinder {
                         frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED
                                 ? new Frame(Frame.Unit.RANGE, frame.preceding(), /* excludesLaterPeers= */ true)
                                 : ALL_PRECEDING_ROWS);
-            case "LAG" -> bindLag(syntax.bindArguments(binder).requireCount(1, 3), keys);
+            case "RANK" -> addTimeRank(AggregateFunction.RANK, keys);
+            case "DENSE_RANK" -> addTimeRank(AggregateFunction.DENSE_RANK, keys);
+            case "LAG" -> bindLag(syntax, keys);
             case "EMA" -> bindEma(syntax, keys, frame);
-            default -> syntax.bindAggregate(binder, call -> addCall(keys, new OverCall(call, frame, 0)));
+            default ->
+                syntax.bindAggregate(
+                        binder, call -> addCall(keys, new OverCall(applyNullTreatment(syntax, call), frame, 0)));
         };
+    }
+
+    private static AggregateCall applyNullTreatment(AggregateSyntax syntax, AggregateCall call) {
+        AggregateFunction function = switch (call.function()) {
+            case FIRST_VALUE -> AggregateFunction.FIRST_NON_NULL;
+            case LAST_VALUE -> AggregateFunction.LAST_NON_NULL;
+            default -> null;
+        };
+        return function != null && syntax.ignoresNulls()
+                ? new AggregateCall("", function, call.argument(), call.type())
+                : call;
     }
 
     private void validateModifiers(AggregateSyntax syntax) {
         String name = syntax.getName();
-        boolean keepsNulls =
-                Set.of("FIRST_VALUE", "LAST_VALUE", "LAG", "ROW_NUMBER").contains(name);
-        if (keepsNulls && (syntax.filter() != null || syntax.nullTreatment() == SqlKind.IGNORE_NULLS)) {
+        boolean selectsRow = Set.of("FIRST_VALUE", "LAST_VALUE", "LAG").contains(name);
+        boolean keepsNulls = RankFunction.hasName(name) || (selectsRow && !syntax.ignoresNulls());
+        if (keepsNulls && (syntax.filter() != null || syntax.ignoresNulls())) {
             throw context.createUnsupportedError(
                     syntax.call(),
-                    name + " over a frame supports neither FILTER nor IGNORE NULLS; remove those rows with WHERE");
+                    name + " counts every row of its frame; "
+                            + (selectsRow ? "add IGNORE NULLS before FILTER" : "remove rows with WHERE"));
         }
         if (!keepsNulls && syntax.nullTreatment() == SqlKind.RESPECT_NULLS) {
             throw context.createUnsupportedError(syntax.call(), name + " skips NULLs; remove RESPECT NULLS");
         }
-        if (name.equals("ROW_NUMBER")) {
+        if (RankFunction.hasName(name)) {
             syntax.bindArguments(binder).requireCount(0);
         }
     }
@@ -111,7 +129,7 @@ final class OverBinder {
     }
 
     private Expression bindRanking(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
-        if (!syntax.getName().equals("ROW_NUMBER")) {
+        if (!RankFunction.hasName(syntax.getName())) {
             throw context.createUnsupportedError(
                     syntax.call(),
                     syntax.getName() + " cannot be partitioned by window; use ROW_NUMBER, or GROUP BY the window");
@@ -120,13 +138,22 @@ final class OverBinder {
                 .map(term -> SqlNodes.bindSortKey(term, binder))
                 .toList();
         return ranks.computeIfAbsent(
-                new Ranking(keys, order), _ -> context.createColumn("rank", SqlType.BIGINT, false));
+                new Ranking(RankFunction.valueOf(syntax.getName()), keys, order),
+                _ -> context.createColumn("rank", SqlType.BIGINT, false));
     }
 
-    private Expression bindLag(Arguments arguments, List<Expression> keys) {
-        int distance = arguments.hasValue(1) ? arguments.getIntConstant(1, 0, WindowSpecification.MAX_FRAME_ROWS) : 1;
+    private Expression bindLag(AggregateSyntax syntax, List<Expression> keys) {
+        Arguments arguments = syntax.bindArguments(binder).requireCount(1, 3);
+        int maxDistance = syntax.ignoresNulls() ? Aggregates.MAX_NON_NULL_DISTANCE : WindowSpecification.MAX_FRAME_ROWS;
+        int distance = arguments.hasValue(1) ? arguments.getIntConstant(1, 0, maxDistance) : 1;
+        Expression value = syntax.applyFilter(arguments.getValue(0), binder);
+        if (syntax.ignoresNulls() && distance > 0) {
+            var call = new AggregateCall(
+                    "", AggregateFunction.LAG_NON_NULL, value, Literals.ofInt(distance), value.type());
+            Expression lag = addCall(keys, new OverCall(call, ALL_PRECEDING_ROWS, 0));
+            return arguments.hasValue(2) ? Conditions.buildCoalesce(List.of(lag, arguments.getValue(2))) : lag;
+        }
         Frame frame = new Frame(Frame.Unit.ROWS, distance);
-        Expression value = arguments.getValue(0);
         Expression lag = addCall(
                 keys, new OverCall(new AggregateCall("", AggregateFunction.LAG, value, value.type()), frame, 0));
         if (!arguments.hasValue(2)) {
@@ -159,6 +186,13 @@ final class OverBinder {
                         alpha));
     }
 
+    private Expression addTimeRank(AggregateFunction function, List<Expression> keys) {
+        return addCall(
+                keys,
+                new OverCall(
+                        new AggregateCall("", function, input.eventTime(), SqlType.BIGINT), ALL_PRECEDING_ROWS, 0));
+    }
+
     private Expression countRows(List<Expression> keys, Frame frame) {
         return addCall(
                 keys, new OverCall(new AggregateCall("", AggregateFunction.COUNT, null, SqlType.BIGINT), frame, 0));
@@ -183,7 +217,12 @@ final class OverBinder {
         }
         for (Map.Entry<Ranking, ColumnReference> entry : ranks.entrySet()) {
             node = new LogicalNode.WindowTopN(
-                    node, entry.getKey().keys(), entry.getKey().order(), Integer.MAX_VALUE, entry.getValue());
+                    node,
+                    entry.getKey().keys(),
+                    entry.getKey().order(),
+                    Integer.MAX_VALUE,
+                    entry.getValue(),
+                    entry.getKey().function());
         }
         return relation.withNode(node);
     }

@@ -28,7 +28,8 @@ final class RankLimits {
                 remaining.add(conjunct);
             }
         }
-        LogicalNode limited = new LogicalNode.WindowTopN(topN.input(), topN.keys(), topN.order(), limit, topN.rank());
+        LogicalNode limited = new LogicalNode.WindowTopN(
+                topN.input(), topN.keys(), topN.order(), limit, topN.rank(), topN.function());
         return remaining.isEmpty() ? limited : new LogicalNode.Filter(limited, Expressions.combineConjuncts(remaining));
     }
 

@@ -46,7 +46,7 @@ final class ScalarFunctions {
             case "^" -> "use POWER(x, y)";
             case "TO_CHAR" -> "use DATE_FORMAT(t, 'yyyy-MM-dd HH:mm:ss') or CAST";
             case "LEAD" -> "a frame cannot hold later rows, so use LAG";
-            case "RANK", "DENSE_RANK" -> "use ROW_NUMBER";
+
             case "TUMBLE", "TUMBLE_START", "TUMBLE_END", "HOP", "HOP_START", "HOP_END" ->
                 "select from TABLE(TUMBLE(TABLE t, DESCRIPTOR(time_column), size)) and group by window_start, window_end";
             default -> "see the functions in docs/sql.md";

@@ -5,6 +5,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -25,6 +26,7 @@ final class SelectBinder {
     private final ExpressionBinder inputBinder;
     private final @Nullable Grouping grouping;
     private final @Nullable DistinctOn distinctOn;
+    private boolean bindsQualify;
 
     SelectBinder(BindingContext context, SqlSelect select, Relation from) {
         distinctOn = context.resolveDistinctOn(select, List.of());
@@ -59,19 +61,28 @@ final class SelectBinder {
             long ordinal = inputBinder.bindExpression(
                     term, value -> Literals.requireInteger(value, "the GROUP BY index", 1, items.size()));
             resolved = items.get((int) ordinal - 1);
-        } else if (term instanceof SqlIdentifier name
-                && input.scope().findFields(name).isEmpty()) {
-            resolved = items.stream()
-                    .filter(item -> deriveName(item, 0).equals(name.toString()))
-                    .findFirst()
-                    .orElse(term);
+        } else if (term instanceof SqlIdentifier name) {
+            resolved = Objects.requireNonNullElse(findAliasedItem(name), term);
         }
         return inputBinder.bindExpression(SqlNodes.unwrapCall(resolved, SqlKind.AS));
     }
 
+    /** Returns the expression of the first select item that is called {@code name}, unless an input column is. */
+    private @Nullable SqlNode findAliasedItem(SqlIdentifier name) {
+        return !input.scope().findFields(name).isEmpty()
+                ? null
+                : select.getSelectList().stream()
+                        .filter(item -> deriveName(item, 0).equals(name.toString()))
+                        .map(item -> SqlNodes.unwrapCall(item, SqlKind.AS))
+                        .findFirst()
+                        .orElse(null);
+    }
+
     Relation bindSelect() {
         requireListLength(select.getWindowList().size(), "named windows");
-        ExpressionBinder groupBinder = inputBinder.withAggregates(this::bindAggregate);
+        ExpressionBinder groupBinder = inputBinder
+                .withAggregates(this::bindAggregate)
+                .withAliases(name -> bindsQualify ? findAliasedItem(name) : null);
         OverBinder overBinder = new OverBinder(
                 context,
                 buildGroupedRelation(),
@@ -82,7 +93,9 @@ final class SelectBinder {
         // Binding these clauses collects the calls, so it precedes building the nodes.
         NameScope result = bindSelectList(resultBinder);
         Expression having = bindFilter(select.getHaving(), groupBinder);
+        bindsQualify = true;
         Expression qualify = bindFilter(select.getQualify(), resultBinder);
+        bindsQualify = false;
         UnaryOperator<Relation> firstRows = distinctOn == null
                 ? UnaryOperator.identity()
                 : distinctOn.bindClause(context, term -> bindResultTerm(term, result, resultBinder));

@@ -85,20 +85,6 @@ final class TypeRules {
         };
     }
 
-    static SqlType deriveSumType(SqlType type) {
-        return switch (type.kind()) {
-            case DECIMAL -> SqlType.ofDecimal(MAX_PRECISION, type.scale());
-            case DOUBLE -> type;
-            default -> SqlType.BIGINT;
-        };
-    }
-
-    static SqlType deriveAverageType(SqlType type) {
-        return type.kind() == TypeKind.DOUBLE
-                ? type
-                : SqlType.ofDecimal(MAX_PRECISION, Math.max(MIN_QUOTIENT_SCALE, type.scale()));
-    }
-
     /** Beyond 38 digits, gives up the fractional digits after {@code retainedScale}, and then integer digits. */
     private static SqlType fitDecimal(int integerDigits, int scale, int retainedScale) {
         int fittedScale = Math.min(scale, Math.max(MAX_PRECISION - integerDigits, retainedScale));

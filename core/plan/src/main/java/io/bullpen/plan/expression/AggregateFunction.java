@@ -1,38 +1,87 @@
 package io.bullpen.plan.expression;
 
 import io.bullpen.data.Stored;
+import io.bullpen.functions.aggregate.AggregateDefinition;
+import io.bullpen.functions.aggregate.Aggregates;
+import java.util.Arrays;
+import java.util.Optional;
 
-/** Functions over the rows of a window or a frame. Over no values, counts are 0 and the others are NULL. */
+/** Functions over the rows of a window or a frame. */
 public enum AggregateFunction {
-    /** Counts non-null arguments, or rows if there is no argument. */
     @Stored("COUNT")
-    COUNT,
+    COUNT(Aggregates.COUNT),
     @Stored("COUNT_DISTINCT")
-    COUNT_DISTINCT,
+    COUNT_DISTINCT(Aggregates.COUNT_DISTINCT),
     @Stored("SUM")
-    SUM,
+    SUM(Aggregates.SUM),
     @Stored("AVG")
-    AVG,
+    AVG(Aggregates.AVG),
     @Stored("MIN")
-    MIN,
+    MIN(Aggregates.MIN),
     @Stored("MAX")
-    MAX,
-    /** Skips NULLs in a window. In a frame, it is the first row's value even if that is NULL. */
+    MAX(Aggregates.MAX),
     @Stored("FIRST_VALUE")
-    FIRST_VALUE,
-    /** Skips NULLs in a window. In a frame, it is the current row's value. */
+    FIRST_VALUE(Aggregates.FIRST_VALUE),
     @Stored("LAST_VALUE")
-    LAST_VALUE,
-    /** Yields the DOUBLE round(n * sum(x^2) - sum(x)^2) / ((double) n * n), with an exact numerator. */
+    LAST_VALUE(Aggregates.LAST_VALUE),
     @Stored("VAR_POP")
-    VAR_POP,
-    /** Is {@link #VAR_POP} with the divisor (double) n * (n - 1), and NULL for one value. */
+    VAR_POP(Aggregates.VAR_POP),
     @Stored("VAR_SAMP")
-    VAR_SAMP,
-    /** In a ROWS frame of N preceding rows, yields the value N rows back, or NULL. */
+    VAR_SAMP(Aggregates.VAR_SAMP),
+    /** In a ROWS frame of N preceding rows, yields the value N rows back, or NULL. Takes no distance. */
     @Stored("LAG")
-    LAG,
-    /** In an unbounded frame of DOUBLE, yields the first value, then alpha * x + (1 - alpha) * previous. Skips NULLs. */
+    LAG(Aggregates.LAG),
     @Stored("EMA")
-    EMA
+    EMA(Aggregates.EMA),
+    /** FIRST_VALUE with IGNORE NULLS, in a frame. */
+    @Stored("FIRST_NON_NULL")
+    FIRST_NON_NULL(Aggregates.FIRST_NON_NULL),
+    /** LAST_VALUE with IGNORE NULLS, in a frame. */
+    @Stored("LAST_NON_NULL")
+    LAST_NON_NULL(Aggregates.LAST_NON_NULL),
+    /** LAG with IGNORE NULLS, in an unbounded ROWS frame. */
+    @Stored("LAG_NON_NULL")
+    LAG_NON_NULL(Aggregates.LAG),
+    @Stored("ARG_MIN")
+    ARG_MIN(Aggregates.ARG_MIN),
+    @Stored("ARG_MAX")
+    ARG_MAX(Aggregates.ARG_MAX),
+    @Stored("COVAR_POP")
+    COVAR_POP(Aggregates.COVAR_POP),
+    @Stored("COVAR_SAMP")
+    COVAR_SAMP(Aggregates.COVAR_SAMP),
+    @Stored("CORR")
+    CORR(Aggregates.CORR),
+    @Stored("REGR_SLOPE")
+    REGR_SLOPE(Aggregates.REGR_SLOPE),
+    @Stored("PERCENTILE_CONT")
+    PERCENTILE_CONT(Aggregates.PERCENTILE_CONT),
+    @Stored("PERCENTILE_DISC")
+    PERCENTILE_DISC(Aggregates.PERCENTILE_DISC),
+    @Stored("RANK")
+    RANK(Aggregates.RANK),
+    @Stored("DENSE_RANK")
+    DENSE_RANK(Aggregates.DENSE_RANK);
+
+    @SuppressWarnings("ImmutableEnumChecker") // A definition holds only immutable collections and stateless functions.
+    private final AggregateDefinition definition;
+
+    AggregateFunction(AggregateDefinition definition) {
+        this.definition = definition;
+    }
+
+    /** Returns the function with the upper-case SQL {@code name}. */
+    public static Optional<AggregateFunction> findFunction(String name) {
+        return Arrays.stream(values())
+                .filter(function -> function.definition.names().contains(name))
+                .findFirst();
+    }
+
+    public AggregateDefinition getDefinition() {
+        return definition;
+    }
+
+    public boolean hasTrait(AggregateDefinition.Trait trait) {
+        return definition.traits().contains(trait);
+    }
 }

@@ -10,4 +10,9 @@ import io.bullpen.data.Stored;
 public record OverCall(
         @Stored("aggregate") AggregateCall aggregate,
         @Stored("frame") Frame frame,
-        @Stored("alpha") double alpha) {}
+        @Stored("alpha") double alpha) {
+    /** Is {@link AggregateCall#getConstant}, but also covers the smoothing factor. */
+    public double getConstant() {
+        return aggregate.function() == AggregateFunction.EMA ? alpha : aggregate.getConstant();
+    }
+}

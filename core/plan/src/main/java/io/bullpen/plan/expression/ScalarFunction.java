@@ -3,6 +3,7 @@ package io.bullpen.plan.expression;
 import io.bullpen.data.Stored;
 import io.bullpen.functions.FunctionDefinition;
 import io.bullpen.functions.MathFunctions;
+import io.bullpen.functions.RegexFunctions;
 import io.bullpen.functions.StringFunctions;
 import io.bullpen.functions.TimeFunctions;
 import java.util.Arrays;
@@ -126,6 +127,12 @@ public enum ScalarFunction {
     POSITION(StringFunctions.POSITION),
     @Stored("SPLIT_PART")
     SPLIT_PART(StringFunctions.SPLIT_PART),
+    @Stored("REGEXP_LIKE")
+    REGEXP_LIKE(RegexFunctions.REGEXP_LIKE),
+    @Stored("REGEXP_GROUP")
+    REGEXP_GROUP(RegexFunctions.REGEXP_GROUP),
+    @Stored("REGEXP_REPLACE")
+    REGEXP_REPLACE(RegexFunctions.REGEXP_REPLACE),
     @Stored("EXTRACT")
     EXTRACT(TimeFunctions.EXTRACT),
     @Stored("DATE_TRUNC")
@@ -152,6 +159,10 @@ public enum ScalarFunction {
                 .filter(function -> function.definition != null
                         && function.definition.names().contains(name))
                 .findFirst();
+    }
+
+    public boolean hasDefinition() {
+        return definition != null;
     }
 
     /** Returns the definition of a library function. */

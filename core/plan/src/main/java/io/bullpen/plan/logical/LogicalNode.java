@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.InputRequirements.Order;
@@ -181,8 +182,8 @@ public sealed interface LogicalNode {
     }
 
     /**
-     * Keeps the first {@code limit} window results of each window and {@code keys}, and appends their 1-based BIGINT
-     * {@code rank}. Ties follow event order. Rows of one key leave in rank order.
+     * Appends the BIGINT {@code rank} of each result among those of its window and {@code keys}, and keeps the rows
+     * whose rank is at most {@code limit}. Rows of one key leave in sorted order, in which ties follow event order.
      */
     @Stored("WindowTopN")
     record WindowTopN(
@@ -190,7 +191,10 @@ public sealed interface LogicalNode {
             @Stored("keys") List<Expression> keys,
             @Stored("order") List<SortKey> order,
             @Stored("limit") int limit,
-            @Stored("rank") ColumnReference rank)
+            @Stored("rank") ColumnReference rank,
+
+            @Stored(value = "function", defaultJson = "\"ROW_NUMBER\"")
+            RankFunction function)
             implements LogicalNode {
         @Override
         public List<LogicalNode> getInputs() {
@@ -199,7 +203,7 @@ public sealed interface LogicalNode {
 
         @Override
         public LogicalNode withInputs(List<LogicalNode> inputs) {
-            return new WindowTopN(inputs.getFirst(), keys, order, limit, rank);
+            return new WindowTopN(inputs.getFirst(), keys, order, limit, rank, function);
         }
 
         @Override

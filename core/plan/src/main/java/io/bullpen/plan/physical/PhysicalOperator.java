@@ -172,8 +172,12 @@ public sealed interface PhysicalOperator {
         }
     }
 
-    /** Appends the 1-based index of a row among adjacent rows with equal time and {@code keys}. */
-    record RowNumber(List<Expression> keys, ColumnReference rank) implements PhysicalOperator {}
+    /**
+     * Appends the 1-based index of a row among adjacent rows with equal time and {@code keys}, and the column of each other
+     * {@link RankFunction}. Peers have equal {@code sortValues}.
+     */
+    record RowNumber(List<Expression> keys, List<Expression> sortValues, ColumnReference rank)
+            implements PhysicalOperator {}
 
     /** Has several inputs, whose column names may collide, so it gives new names to all columns that it passes on. */
     sealed interface Combining extends PhysicalOperator {

@@ -38,6 +38,7 @@ final class DuckDbOracle implements AutoCloseable {
      */
     private static final String SETUP = """
             SET threads = 1;
+            SET order_by_non_integer_literal = true;
             SET disabled_optimizers = 'in_clause,filter_pushdown';
             SET autoinstall_known_extensions = false;
             CREATE MACRO to_millionths(x) AS CAST(CAST(x AS DECIMAL(28, 6)) * 1000000 AS HUGEINT);
@@ -48,6 +49,10 @@ final class DuckDbOracle implements AutoCloseable {
             CREATE MACRO divide_half_up(a, b) AS
               CAST(round_quotient(to_millionths(a) * 1000000, to_millionths(b)) AS DECIMAL(24, 0)) * 0.000001;
             CREATE MACRO exact_average(l) AS divide_half_up(list_sum(l), nullif(list_count(l), 0));
+            CREATE MACRO nan_to_null(x) AS nullif(x, 'nan');
+            CREATE MACRO extract_or_null(s, p, g) AS CASE WHEN regexp_matches(s, p) THEN regexp_extract(s, p, g) END;
+            CREATE MACRO to_candidate(direction, v, k) AS
+              CASE WHEN v IS NOT NULL AND k IS NOT NULL THEN {'key': create_sort_key(k, direction || ' NULLS LAST'), 'x': v} END;
             CREATE MACRO ema(alpha, l) AS CASE WHEN list_count(l) > 0 THEN
               list_reduce(list_filter(l, lambda x: x IS NOT NULL), lambda mean, x: alpha * x + (1 - alpha) * mean) END;
             """;

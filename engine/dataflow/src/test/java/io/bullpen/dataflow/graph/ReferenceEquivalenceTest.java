@@ -55,6 +55,12 @@ class ReferenceEquivalenceTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void runsStatisticsWithLargeStates(int seed) throws IOException {
+        checkTradeQueries(Path.of("src/test/resources/statistics.sql"), seed, seed == 0 ? 6000 : 1000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void runsQueriesWhoseOperatorsCannotBeDeferred(int seed) throws IOException {
         // These cases arise only under some strategies, so each seed draws several scenarios.
         for (int draw = 0; draw < 8; draw++) {

@@ -2,14 +2,12 @@ package io.bullpen.runtime.over;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.over.accumulator.FrameAccumulator;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.frame.CallStart;
 import io.bullpen.runtime.over.frame.FrameBounds;
@@ -36,10 +34,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls with one argument, and the state that they share.
+ * The calls with the same one or two arguments, and the state that they share.
  *
  * <pre>
- * state: | new rows | a section per start time | a section per call with an unbounded frame |
+ * state: | new rows of each argument | a section per start time | a section per call with an unbounded frame |
  * </pre>
  */
 final class ArgumentSeries {
@@ -51,8 +49,8 @@ final class ArgumentSeries {
     private final BlockInput input;
     private final OperatorKeys keys;
     private final @Nullable TimeRanges times;
-    private final ArgumentValues values;
-    private final HistoryCodec codec;
+    private final List<ArgumentValues> arguments = new ArrayList<>();
+    private final List<HistoryCodec> codecs;
     private final Supplier<Frames> frameBuffer;
     private final int longestFrameRows;
     private final @Nullable TimeRange longestRange;
@@ -62,7 +60,7 @@ final class ArgumentSeries {
     private final List<ColumnReader> results = new ArrayList<>();
     private long compactionBytes = MIN_COMPACTION_BYTES;
 
-    private record Computation(AggregateFunction function, Frame frame) {}
+    private record Computation(AggregateFunction function, double constant, Frame frame) {}
 
     /** Takes {@code calls} in order of their start. {@code times} may be null if none has a RANGE frame. */
     ArgumentSeries(
@@ -75,10 +73,12 @@ final class ArgumentSeries {
                 Math.toIntExact(findMaxPreceding(calls, Frame.Unit.ROWS).orElse(-1) + 1);
         OptionalLong rangeNanos = findMaxPreceding(calls, Frame.Unit.RANGE);
         longestRange = rangeNanos.isPresent() ? getRange(rangeNanos.getAsLong()) : null;
-        Expression argument = calls.getFirst().call().aggregate().argument();
-        values =
-                new ArgumentValues(argument, input, keys, new RowHistory(keys, longestFrameRows, longestRange != null));
-        codec = new HistoryCodec(values);
+        List<Expression> inputs = calls.getFirst().call().aggregate().listInputs();
+        if (inputs.isEmpty()) {
+            addArgument(null);
+        }
+        inputs.forEach(this::addArgument);
+        codecs = arguments.stream().map(HistoryCodec::new).toList();
         frameBuffer = keys.getBorrower().bindBuffer(Frames.class, Frames::new);
         createColumns();
     }
@@ -92,7 +92,7 @@ final class ArgumentSeries {
     }
 
     void beginBlock() {
-        values.beginBlock();
+        arguments.forEach(ArgumentValues::beginBlock);
         starts.values().forEach(CallStart::beginBlock);
         columns.forEach(FrameColumn::beginBlock);
     }
@@ -100,11 +100,13 @@ final class ArgumentSeries {
     void finishBlock() {
         columns.forEach(FrameColumn::finishBlock);
         frameBuffer.get().releaseHistory();
-        values.finishBlock(longestRange != null ? longestRange.getLastSizes() : null);
+        for (ArgumentValues values : arguments) {
+            values.finishBlock(longestRange != null ? longestRange.getLastSizes() : null);
+        }
     }
 
     void writeState(ByteWriter target, KeyChanges changes) {
-        codec.writeRows(target, changes);
+        codecs.forEach(codec -> codec.writeRows(target, changes));
         starts.forEach((name, start) ->
                 NamedSections.writeSection(target, List.of(name), () -> start.writeState(target, changes)));
         unboundedCalls.forEach((name, table) ->
@@ -112,61 +114,66 @@ final class ArgumentSeries {
     }
 
     void readState(ByteReader source, KeyChanges changes) {
-        codec.readRows(source, changes);
+        codecs.forEach(codec -> codec.readRows(source, changes));
         NamedSections sections = new NamedSections(source);
         starts.forEach((name, start) -> sections.findSection(List.of(name))
                 .ifPresentOrElse(section -> start.readState(section, changes), () -> start.hideAllRows(changes)));
-        unboundedCalls.forEach((name, table) -> sections.findSection(List.of(name))
-                .ifPresent(section -> table.readState(section, changes, FrameAccumulator.Persistent::readState)));
+        unboundedCalls.forEach((name, table) ->
+                sections.findSection(List.of(name)).ifPresent(section -> table.readState(section, changes)));
     }
 
     /** Is {@link #writeState} for a series with the same calls, which needs neither names nor lengths of sections. */
     void writeUnnamedState(ByteWriter target, KeyChanges changes) {
-        codec.writeRows(target, changes);
+        codecs.forEach(codec -> codec.writeRows(target, changes));
         starts.forEach((_, start) -> start.writeState(target, changes));
         unboundedCalls.forEach((_, table) -> table.writeState(target, changes));
     }
 
     /** Appends the {@link #writeUnnamedState} of a series that saw only later rows. */
     void appendState(ByteReader source, KeyChanges changes) {
-        codec.appendRows(source, changes);
+        codecs.forEach(codec -> codec.appendRows(source, changes));
         if (times != null && longestRange != null) {
             for (int keyId : changes.keyIds()) {
-                values.getHistory().trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
+                trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
             }
         }
         starts.forEach((_, start) -> start.readState(source, changes));
-        unboundedCalls.forEach(
-                (_, table) -> table.readState(source, changes, FrameAccumulator.Persistent::appendState));
+        unboundedCalls.forEach((_, table) -> table.appendState(source, changes));
     }
 
     void clearKey(int keyId) {
-        values.getHistory().trimKey(keyId, 0);
+        trimKey(keyId, 0);
         starts.values().forEach(start -> start.clearKey(keyId));
         columns.forEach(column -> column.clearKey(keyId));
     }
 
     /** Returns true if the dictionary has grown enough to amortize a {@link #createCompactCopy}. */
     boolean needsCompaction() {
-        return values.getType().kind() == TypeKind.VARCHAR
-                && values.getDictionaryBytes()
-                        > compactionBytes + values.getHistory().getRetainedBytes();
+        return arguments.stream()
+                .anyMatch(values -> values.getDictionaryBytes()
+                        > compactionBytes + values.getHistory().getRetainedBytes());
     }
 
     /** Returns an equivalent series without the strings that have left every frame, which replaces this one. */
     ArgumentSeries createCompactCopy(KeyChanges allKeys) {
         ByteWriter state = new ByteWriter();
         writeState(state, allKeys);
-        values.getHistory().releaseFields();
+        arguments.forEach(values -> values.getHistory().releaseFields());
         columns.forEach(FrameColumn::releaseFields);
         ArgumentSeries copy = new ArgumentSeries(calls, input, keys, times);
         copy.readState(new ByteReader(state.toSlice()), allKeys);
-        copy.compactionBytes += 2 * copy.values.getDictionaryBytes();
+        copy.compactionBytes += 2
+                * copy.arguments.stream()
+                        .mapToLong(ArgumentValues::getDictionaryBytes)
+                        .sum();
         return copy;
     }
 
     long getRetainedBytes() {
-        long byteCount = values.getRetainedBytes();
+        long byteCount = 0;
+        for (ArgumentValues values : arguments) {
+            byteCount += values.getRetainedBytes();
+        }
         for (CallStart start : starts.values()) {
             byteCount += start.getRetainedBytes();
         }
@@ -176,8 +183,20 @@ final class ArgumentSeries {
         return byteCount;
     }
 
-    private void createColumns() {
+    private void addArgument(@Nullable Expression argument) {
+        arguments.add(new ArgumentValues(
+                argument, input, keys, new RowHistory(keys, longestFrameRows, longestRange != null)));
+    }
 
+    private void trimKey(int keyId, int retainedCount) {
+        for (ArgumentValues values : arguments) {
+            values.getHistory().trimKey(keyId, retainedCount);
+        }
+    }
+
+    private void createColumns() {
+        // All arguments retain the same rows, so any of them determines the frames.
+        ArgumentValues values = arguments.getFirst();
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
             OverCall call = started.call();
@@ -195,9 +214,9 @@ final class ArgumentSeries {
     }
 
     private ColumnReader addColumn(OverCall call, FrameBounds bounds, Map<Computation, FrameColumn> earliestColumns) {
-        Computation computation = new Computation(call.aggregate().function(), call.frame());
+        Computation computation = new Computation(call.aggregate().function(), call.getConstant(), call.frame());
         FrameColumn column = new FrameColumn(
-                call, values, bounds, calls.size() <= MAX_CALLS_IN_RECORD, earliestColumns.get(computation));
+                call, arguments, bounds, calls.size() <= MAX_CALLS_IN_RECORD, earliestColumns.get(computation));
         columns.add(column);
         if (bounds.isUnbounded()) {
             unboundedCalls.put(call.aggregate().name(), column.getAccumulators());

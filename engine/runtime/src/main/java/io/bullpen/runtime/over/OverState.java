@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +58,7 @@ final class OverState {
         plan.calls().stream()
                 .sorted(Comparator.comparingLong(PhysicalOperator.StartedCall::startNanos))
                 .collect(Collectors.groupingBy(
-                        started ->
-                                Optional.ofNullable(started.call().aggregate().argument()),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
+                        started -> started.call().aggregate().listInputs(), LinkedHashMap::new, Collectors.toList()))
                 .forEach((_, calls) -> allSeries.add(new ArgumentSeries(calls, input, keys, times)));
     }
 

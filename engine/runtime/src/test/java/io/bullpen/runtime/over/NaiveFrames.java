@@ -3,6 +3,7 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
@@ -11,12 +12,17 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** Evaluates a call by listing the rows of its frame. */
 final class NaiveFrames {
+    /** The other functions share their algorithm with these, and RandomQueryTest compares them with the reference. */
+    static final List<AggregateFunction> FUNCTIONS =
+            List.copyOf(EnumSet.range(AggregateFunction.COUNT, AggregateFunction.EMA));
+
     private NaiveFrames() {}
 
     /** Returns the result for {@code keyRows.get(index)}, given the rows of its key. */
@@ -43,6 +49,7 @@ final class NaiveFrames {
                         .reduce((average, value) -> call.alpha() * value + (1 - call.alpha()) * average)
                         .map(NaiveFrames::checkDouble)
                         .orElse(null);
+            default -> throw new IllegalArgumentException(call.toString());
         };
     }
 

@@ -408,7 +408,7 @@ class OverOperatorTest {
         }
 
         private StartedCall drawCall() {
-            AggregateFunction function = AggregateFunction.values()[random.nextInt(AggregateFunction.values().length)];
+            AggregateFunction function = NaiveFrames.FUNCTIONS.get(random.nextInt(NaiveFrames.FUNCTIONS.size()));
             ColumnReference argument = switch (function) {
                 case EMA -> ARGUMENTS.getFirst();
                 case SUM, AVG, VAR_POP, VAR_SAMP -> ARGUMENTS.get((seed + random.nextInt(2)) % NUMERIC_ARGUMENT_COUNT);

@@ -7,7 +7,9 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.functions.aggregate.ArgumentRow;
+import io.bullpen.functions.aggregate.ExactMoments;
+import io.bullpen.functions.aggregate.ExactSum;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -74,21 +76,27 @@ class ExactSumTest {
                     .toList();
             Vector values = Vector.of(type, boxed);
             Vector result = new Vector(SqlType.DOUBLE);
-            ExactMoments moments = new ExactMoments();
-            moments.addValue(values, 0, 1);
+            ExactMoments moments = new ExactMoments(type, new ExactSum());
+            moments.addRow(readRow(values, 0));
             for (int row = 1; row < boxed.size(); row++) {
-                moments.addValue(values, row, 1);
+                moments.addRow(readRow(values, row));
                 result.reset(1);
-                moments.writeVariance(AggregateFunction.VAR_SAMP, type.scale(), new ExactSum(), result, 0);
+                moments.writeVariance(1, result, 0);
                 double numerator = toBigDecimal(boxed.get(row))
                         .subtract(toBigDecimal(boxed.get(row - 1)))
                         .pow(2)
                         .doubleValue();
                 assertThat(result.getObject(0))
                         .isEqualTo(Double.isInfinite(numerator) ? EvaluationError.OVERFLOW : numerator / 2);
-                moments.addValue(values, row - 1, -1);
+                moments.removeRow(readRow(values, row - 1));
             }
         }
+    }
+
+    private static ArgumentRow readRow(Vector values, int index) {
+        ArgumentRow row = new ArgumentRow();
+        row.setFirst(values.getHighWord(index), values.getWords()[index]);
+        return row;
     }
 
     private static BigDecimal toBigDecimal(Object value) {

@@ -63,7 +63,9 @@ class StatelessOperatorsTest {
     void numbersRunsAcrossBatches() {
         attachOperator(
                 new RowNumberOperator(
-                        new PhysicalOperator.RowNumber(List.of(NAME), APPENDED), input.getScope(), this::collectRows),
+                        new PhysicalOperator.RowNumber(List.of(NAME), List.of(), APPENDED),
+                        input.getScope(),
+                        this::collectRows),
                 APPENDED);
 
         input.sendBatch(new Object[][] {{null, 1L}, {null, 1L}, {"a", 1L}});

@@ -129,8 +129,7 @@ abstract class WindowFixture {
                 AggregateFunction.SUM, AggregateFunction.AVG, AggregateFunction.VAR_POP, AggregateFunction.VAR_SAMP);
         List<AggregateCall> calls =
                 new ArrayList<>(List.of(new AggregateCall("rows", AggregateFunction.COUNT, null, SqlType.BIGINT)));
-        for (AggregateFunction function :
-                EnumSet.complementOf(EnumSet.of(AggregateFunction.LAG, AggregateFunction.EMA))) {
+        for (AggregateFunction function : EnumSet.range(AggregateFunction.COUNT, AggregateFunction.VAR_SAMP)) {
             for (ColumnReference column : COLUMNS) {
                 if (numericKinds.contains(column.type().kind()) || !numericFunctions.contains(function)) {
                     calls.add(createCall(function, column));

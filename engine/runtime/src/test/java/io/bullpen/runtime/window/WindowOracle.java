@@ -74,7 +74,7 @@ final class WindowOracle {
             case LAST_VALUE -> values.isEmpty() ? null : values.getLast();
             case VAR_POP -> computeVariance(values, values.size());
             case VAR_SAMP -> computeVariance(values, values.size() - 1);
-            case LAG, EMA -> throw new IllegalArgumentException(call.toString());
+            default -> throw new IllegalArgumentException(call.toString());
         };
     }
 

@@ -8,8 +8,8 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
@@ -105,8 +105,7 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
         }
         List<@Nullable Object> row = new ArrayList<>();
         for (AggregateCall call : aggregate.calls()) {
-            boolean counts =
-                    call.function() == AggregateFunction.COUNT || call.function() == AggregateFunction.COUNT_DISTINCT;
+            boolean counts = call.function().hasTrait(AggregateDefinition.Trait.COUNTING);
             row.add(counts ? Long.valueOf(0) : null);
         }
         return List.of(row);

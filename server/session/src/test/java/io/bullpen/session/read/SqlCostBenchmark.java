@@ -46,6 +46,9 @@ public final class SqlCostBenchmark {
             "MIN(trade_id)",
             "FIRST_VALUE(price)",
             "STDDEV(price)",
+            "CORR(price, quantity)",
+            "ARG_MAX(trade_id, price)",
+            "MEDIAN(price)",
             "COUNT(DISTINCT price)",
             "SUM(quantity) FILTER (WHERE side = 'S0')");
 

@@ -64,6 +64,11 @@ final class SimulatedClient {
 
     /** Only odd seeds draw these, so the even seeds that tests name keep their scenarios when the list grows. */
     private static final List<String> FURTHER_QUERIES = List.of(
+            "SELECT name, MEDIAN(amount) OVER w AS m, ARG_MAX(event_time, amount) OVER w AS a, CORR(amount, SECOND(event_time)) OVER w AS c,"
+                    + " LAG(NULLIF(amount, 3), 1 + 1) IGNORE NULLS OVER w AS l, RANK() OVER w AS r FROM events WINDOW w AS (PARTITION BY name ORDER BY event_time ROWS 9 PRECEDING) QUALIFY m > 2",
+            "SELECT name, window_end, MEDIAN(amount) AS m, ARG_MIN(REGEXP_EXTRACT(name, '[0-9]+'), amount) AS a, REGR_SLOPE(amount, SECOND(event_time)) AS s FROM "
+                    + HOP
+                    + " GROUP BY name, window_start, window_end QUALIFY RANK() OVER (PARTITION BY window_start, window_end ORDER BY m) <= 2",
             "SELECT name, amount, event_time FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY name, amount ORDER BY event_time RANGE INTERVAL '1' SECOND PRECEDING) = 1",
             "SELECT name, window_end, SUM(amount) AS s FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.7' SECOND,"
                     + " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end");

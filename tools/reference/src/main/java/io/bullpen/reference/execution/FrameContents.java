@@ -36,6 +36,8 @@ final class FrameContents {
     void appendRow(long timeNanos, @Nullable Object value) {
         if (aggregate != null && value != null) {
             aggregate.addValue(value);
+        } else if (aggregate != null) {
+            aggregate.addNull();
         }
         if (!isUnbounded() || values.isEmpty()) {
             values.addLast(value == null ? NULL : value);

@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.BoxedValues;
@@ -35,10 +36,18 @@ final class GroupRanking implements RowOperator {
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
         KeyedInput.forEachTime(input.evaluateRows(rows, output), entries -> {
             Map<List<@Nullable Object>, Long> rowCounts = new HashMap<>();
+            KeyedInput.Entry previous = null;
+            long rank = 0;
             // The sort is stable, so ties stay in event order.
             for (KeyedInput.Entry entry :
                     entries.stream().sorted(this::compareEntries).toList()) {
-                long rank = rowCounts.merge(entry.row().key(), 1L, Long::sum);
+                long rowNumber = rowCounts.merge(entry.row().key(), 1L, Long::sum);
+                if (node.function() == RankFunction.ROW_NUMBER
+                        || previous == null
+                        || compareEntries(previous, entry) != 0) {
+                    rank = node.function() == RankFunction.DENSE_RANK && rowNumber > 1 ? rank + 1 : rowNumber;
+                }
+                previous = entry;
                 if (rank <= node.limit()) {
                     output.addRow(entry.row().appendValues(new Object[] {rank}));
                 }

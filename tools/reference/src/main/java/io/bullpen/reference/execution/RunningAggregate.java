@@ -4,14 +4,21 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.ExactNumbers;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregate of a sequence of values that are not NULL. */
 interface RunningAggregate {
     void addValue(Object value);
+
+    /** Notes a row of a frame whose argument is NULL. */
+    default void addNull() {}
 
     @Nullable
     Object computeResult();
@@ -27,8 +34,12 @@ interface RunningAggregate {
             case MIN -> new Reduction((least, value) -> BoxedValues.compareValues(value, least) < 0 ? value : least);
             case MAX ->
                 new Reduction((greatest, value) -> BoxedValues.compareValues(value, greatest) > 0 ? value : greatest);
-            case FIRST_VALUE -> new Reduction((first, _) -> first);
-            case LAST_VALUE -> new Reduction((_, value) -> value);
+            case ARG_MIN, ARG_MAX ->
+                new Reduction(BinaryOperator.minBy(createOrder(call)), RunningAggregate::getFirstArgument);
+            case RANK, DENSE_RANK -> new PeerCounter(call.function());
+            case LAG_NON_NULL -> new Predecessor((int) call.getConstant());
+            case FIRST_VALUE, FIRST_NON_NULL -> new Reduction((first, _) -> first);
+            case LAST_VALUE, LAST_NON_NULL -> new Reduction((_, value) -> value);
             case EMA ->
                 new Reduction((previous, value) -> previous instanceof Double average
                         ? ExactNumbers.checkDouble(alpha * (Double) value + (1 - alpha) * average)
@@ -40,19 +51,41 @@ interface RunningAggregate {
     static Removable createRemovable(AggregateCall call) {
         return switch (call.function()) {
             case COUNT, SUM, AVG, VAR_POP, VAR_SAMP -> new DecimalMoments(call);
-            case COUNT_DISTINCT, MIN, MAX -> new Multiset(call.function());
-            case FIRST_VALUE, LAST_VALUE, LAG, EMA ->
+            case COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE -> new DecimalPairs(call.function());
+            case COUNT_DISTINCT, MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC ->
+                new Multiset(call, BoxedValues::compareValues);
+            case ARG_MIN, ARG_MAX -> new Multiset(call, createOrder(call));
+            case FIRST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekFirst);
+            case LAST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekLast);
+            case FIRST_VALUE, LAST_VALUE, LAG, LAG_NON_NULL, EMA, RANK, DENSE_RANK ->
                 throw new IllegalArgumentException(call.function() + " does not support the removal of values");
         };
+    }
+
+    /** Returns the order of the argument lists of ARG_MIN or ARG_MAX in which the first has the result. */
+    private static Comparator<Object> createOrder(AggregateCall call) {
+        Comparator<Object> byKey = Comparator.comparing(pair -> ((List<?>) pair).getLast(), BoxedValues::compareValues);
+        return (call.function() == AggregateFunction.ARG_MIN ? byKey : byKey.reversed())
+                .thenComparing(RunningAggregate::getFirstArgument, BoxedValues::compareValues);
+    }
+
+    static Object getFirstArgument(Object pair) {
+        return ((List<?>) pair).getFirst();
     }
 
     /** Starts with the first value, and combines the result with each further one. */
     final class Reduction implements RunningAggregate {
         private final BinaryOperator<Object> combiner;
+        private final UnaryOperator<Object> finisher;
         private @Nullable Object result;
 
         Reduction(BinaryOperator<Object> combiner) {
+            this(combiner, UnaryOperator.identity());
+        }
+
+        Reduction(BinaryOperator<Object> combiner, UnaryOperator<Object> finisher) {
             this.combiner = combiner;
+            this.finisher = finisher;
         }
 
         @Override
@@ -62,38 +95,78 @@ interface RunningAggregate {
 
         @Override
         public @Nullable Object computeResult() {
+            return result == null ? null : finisher.apply(result);
+        }
+    }
+
+    /** Selects one of all values by its position. */
+    record ValueQueue(Deque<Object> values, Function<Deque<Object>, @Nullable Object> selector) implements Removable {
+        @Override
+        public void addValue(Object value) {
+            values.addLast(value);
+        }
+
+        @Override
+        public void removeValue(Object value) {
+            values.removeFirst();
+        }
+
+        @Override
+        public @Nullable Object computeResult() {
+            return selector.apply(values);
+        }
+    }
+
+    /** Selects the value at a distance among those before the last row. */
+    final class Predecessor implements RunningAggregate {
+        private final int distance;
+        private final Deque<Object> values = new ArrayDeque<>();
+        private @Nullable Object result;
+
+        Predecessor(int distance) {
+            this.distance = distance;
+        }
+
+        @Override
+        public void addValue(Object value) {
+            result = values.size() == distance ? values.removeFirst() : null;
+            values.addLast(value);
+        }
+
+        @Override
+        public void addNull() {
+            result = values.size() == distance ? values.getFirst() : null;
+        }
+
+        @Override
+        public @Nullable Object computeResult() {
             return result;
         }
     }
 
-    /** Counts the occurrences of each distinct value. */
-    final class Multiset implements Removable {
+    /** Ranks the last of ascending values. */
+    final class PeerCounter implements RunningAggregate {
         private final AggregateFunction function;
-        private final NavigableMap<Object, Long> counts = new TreeMap<>(BoxedValues::compareValues);
+        private @Nullable Object previous;
+        private long count;
+        private long rank;
 
-        Multiset(AggregateFunction function) {
+        PeerCounter(AggregateFunction function) {
             this.function = function;
         }
 
         @Override
         public void addValue(Object value) {
-            counts.merge(value, 1L, Long::sum);
+            count++;
+            if (!value.equals(previous)) {
+                rank = function == AggregateFunction.RANK ? count : rank + 1;
+            }
+            previous = value;
         }
 
         @Override
-        public void removeValue(Object value) {
-            counts.computeIfPresent(value, (_, count) -> count == 1 ? null : count - 1);
-        }
-
-        @Override
-        public @Nullable Object computeResult() {
-            if (function == AggregateFunction.COUNT_DISTINCT) {
-                return (long) counts.size();
-            }
-            if (counts.isEmpty()) {
-                return null;
-            }
-            return function == AggregateFunction.MIN ? counts.firstKey() : counts.lastKey();
+        public Object computeResult() {
+            return rank;
         }
     }
 }

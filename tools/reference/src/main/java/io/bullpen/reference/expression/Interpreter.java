@@ -27,9 +27,14 @@ public record Interpreter(List<String> columnNames) {
         };
     }
 
-    /** Binds the argument of {@code call}. That of {@code COUNT(*)} is a constant that is not NULL. */
+    /** Binds the argument of {@code call}. That of {@code COUNT(*)} is a constant that is not NULL, and two become a list unless one is NULL or an error. */
     public Evaluator bindArgument(AggregateCall call) {
-        return call.argument() == null ? _ -> true : bindExpression(call.argument());
+        List<Evaluator> inputs = bindExpressions(call.listInputs());
+        return switch (inputs.size()) {
+            case 0 -> _ -> true;
+            case 1 -> inputs.getFirst();
+            default -> row -> applyStrictly(List::of, Evaluator.evaluateAll(inputs, row));
+        };
     }
 
     private Evaluator bindColumn(String name) {

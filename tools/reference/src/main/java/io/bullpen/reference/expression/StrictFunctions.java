@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
@@ -88,6 +89,14 @@ final class StrictFunctions {
             case POSITION -> values -> TextValues.findPosition((String) values[0], (String) values[1]);
             case SPLIT_PART ->
                 values -> TextValues.selectPart((String) values[0], (String) values[1], (Long) values[2]);
+            case REGEXP_LIKE -> defineRegex(call, (regex, values) -> regex.hasMatch((String) values[0]));
+            case REGEXP_GROUP ->
+                defineRegex(
+                        call,
+                        (regex, values) ->
+                                regex.extractGroup((String) values[0], values.length > 2 ? (Long) values[2] : 0));
+            case REGEXP_REPLACE ->
+                defineRegex(call, (regex, values) -> regex.replaceMatches((String) values[0], (String) values[2]));
             case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
             case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
             case TO_TIMESTAMP_LTZ ->
@@ -137,6 +146,12 @@ final class StrictFunctions {
             Object minimum = Collections.min(Arrays.asList(values), order);
             return minimum instanceof BigDecimal number ? ExactNumbers.fitToType(number, type) : minimum;
         };
+    }
+
+    private static Function<Object[], Object> defineRegex(
+            Call call, BiFunction<RegexValues, Object[], Object> function) {
+        RegexValues regex = new RegexValues((String) listTrailingLiterals(call).getFirst());
+        return values -> function.apply(regex, values);
     }
 
     private static List<Object> listTrailingLiterals(Call call) {

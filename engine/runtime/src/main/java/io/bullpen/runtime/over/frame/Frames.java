@@ -35,12 +35,20 @@ public final class Frames {
 
     private int @Nullable [] rangeSizes;
 
+    /** The index in the block of each run, or null if these are all its runs. */
+    private @Nullable IntList blockRuns;
+
     public KeyRuns getRuns() {
         return runs;
     }
 
     public ValueArray getValues() {
         return values;
+    }
+
+    /** Returns the index that {@code run} has among all runs of the block. */
+    public int getBlockRun(int run) {
+        return blockRuns == null ? run : blockRuns.getInt(run);
     }
 
     public boolean isRange() {
@@ -171,6 +179,7 @@ public final class Frames {
     /** Describes the whole block, apart from the previous sizes. */
     void reset(ArgumentValues blockArgument, int frameRowLimit, int @Nullable [] blockRangeSizes) {
         shortened = true;
+        blockRuns = null;
         argument = blockArgument;
         rowLimit = frameRowLimit;
         rangeSizes = blockRangeSizes;
@@ -187,7 +196,7 @@ public final class Frames {
 
     /** Reduces the whole block to {@code retainedRuns}. */
     void retainRuns(IntList retainedRuns) {
-
+        blockRuns = retainedRuns;
         selectedRuns.reset(retainedRuns.size());
         selectedValues.reset(runs.getRowCount(), values.isWide());
         selectedRangeSizes = IntArrays.grow(selectedRangeSizes, runs.getRowCount(), 0);

@@ -3,49 +3,74 @@ package io.bullpen.runtime.over.function;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
+import io.bullpen.functions.aggregate.AggregateDefinition;
+import io.bullpen.functions.aggregate.AggregateState;
+import io.bullpen.functions.aggregate.StateContext;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.over.accumulator.FrameAccumulator;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RunCursor;
 import io.bullpen.runtime.over.key.KeyChanges;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
-import java.util.function.BiConsumer;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Computes a call with a {@link FrameAccumulator} per key. Those of an unbounded frame are part of each checkpoint. */
+/** Computes a call with an {@link AggregateState} per key. Those of an unbounded frame are part of each checkpoint. */
 public final class AccumulatorTable extends FrameFunction {
     private final boolean unbounded;
-    private final Supplier<FrameAccumulator> factory;
+    private final Supplier<AggregateState> factory;
+    private final AggregateDefinition.ResultFunction<AggregateState> resultFunction;
+    private final double constant;
+    private final List<ArgumentValues> arguments;
     private final Supplier<Vector> resultBuffer;
-    private @Nullable FrameAccumulator[] accumulators = {};
+    private @Nullable AggregateState[] accumulators = {};
     private long accumulatorBytes;
 
-    AccumulatorTable(OverCall call, ArgumentValues argument) {
+    AccumulatorTable(OverCall call, List<ArgumentValues> arguments) {
+        this.arguments = arguments;
         unbounded = call.frame().preceding() == Frame.UNBOUNDED;
-        factory = FrameAccumulator.createFactory(call, argument);
-        resultBuffer = argument.bindVector(call.aggregate().type());
+        constant = call.getConstant();
+        AggregateDefinition definition = call.aggregate().function().getDefinition();
+        StateContext context = new StateContext(
+                arguments.stream().map(ArgumentValues::createDomain).toList(), constant, !unbounded);
+        factory = () -> definition.stateFactory().apply(context);
+        resultFunction = definition.resultFunction();
+        resultBuffer = arguments.getFirst().bindVector(call.aggregate().type());
     }
 
     public void writeState(ByteWriter target, KeyChanges changes) {
         accumulatorBytes -= measureKeys(changes.keyIds(), changes.size());
         for (int keyId : changes.keyIds()) {
-            ((FrameAccumulator.Persistent) getOrCreateAccumulator(keyId)).writeState(target, changes.complete());
+            if (changes.complete()) {
+                getOrCreateAccumulator(keyId).writeTo(target);
+            } else {
+                getOrCreateAccumulator(keyId).writeDelta(target);
+            }
         }
         accumulatorBytes += measureKeys(changes.keyIds(), changes.size());
     }
 
-    public void readState(
-            ByteReader source, KeyChanges changes, BiConsumer<FrameAccumulator.Persistent, ByteReader> stateReader) {
+    /** Reads a snapshot or a delta. */
+    public void readState(ByteReader source, KeyChanges changes) {
+        for (int i = 0; i < changes.size(); i++) {
+            AggregateState state = findAccumulator(changes.keyIds()[i]);
+            if (state != null && !state.hasAdditiveDeltas()) {
+                removeKey(changes.keyIds()[i]);
+            }
+        }
+        appendState(source, changes);
+    }
+
+    /** Adds the states of a table that saw only later rows. */
+    public void appendState(ByteReader source, KeyChanges changes) {
         accumulatorBytes -= measureKeys(changes.keyIds(), changes.size());
         for (int i = 0; i < changes.size(); i++) {
-            FrameAccumulator accumulator =
+            AggregateState accumulator =
                     changes.isSelected(i) ? getOrCreateAccumulator(changes.keyIds()[i]) : factory.get();
-            stateReader.accept((FrameAccumulator.Persistent) accumulator, source);
+            accumulator.addFrom(source);
         }
         accumulatorBytes += measureKeys(changes.keyIds(), changes.size());
     }
@@ -65,7 +90,7 @@ public final class AccumulatorTable extends FrameFunction {
 
     @Override
     void removeKey(int keyId) {
-        FrameAccumulator accumulator = findAccumulator(keyId);
+        AggregateState accumulator = findAccumulator(keyId);
         if (accumulator != null) {
             super.removeKey(keyId);
             accumulatorBytes -= accumulator.getRetainedBytes();
@@ -82,21 +107,21 @@ public final class AccumulatorTable extends FrameFunction {
         KeyRuns runs = frames.getRuns();
         accumulatorBytes -= measureKeys(runs.getKeyIds(), runs.getCount());
         if (unbounded) {
-            extendFrames(runs, frames.createCursor(), results);
+            extendFrames(runs, new ArgumentCursor(frames, arguments), results);
         } else {
             slideFrames(frames, results);
         }
         accumulatorBytes += measureKeys(runs.getKeyIds(), runs.getCount());
     }
 
-    private void extendFrames(KeyRuns runs, RunCursor cursor, @Nullable Vector results) {
+    private void extendFrames(KeyRuns runs, ArgumentCursor cursor, @Nullable Vector results) {
         for (int run = 0; run < runs.getCount(); run++) {
-            FrameAccumulator accumulator = getOrCreateAccumulator(runs.getKeyId(run));
+            AggregateState accumulator = getOrCreateAccumulator(runs.getKeyId(run));
             cursor.seekRun(run);
             for (int row = runs.getStart(run); row < runs.getEnd(run); row++) {
-                accumulator.addPosition(cursor, row, 1);
+                cursor.addRow(row, accumulator);
                 if (results != null) {
-                    accumulator.writeResult(results, row);
+                    resultFunction.writeResult(accumulator, constant, results, row);
                 }
             }
         }
@@ -106,23 +131,23 @@ public final class AccumulatorTable extends FrameFunction {
         KeyRuns runs = frames.getRuns();
         int[] sizes = frames.computeSizes();
         frames.prefetchOldestValues(runs::getLength);
-        RunCursor cursor = frames.createCursor();
+        ArgumentCursor cursor = new ArgumentCursor(frames, arguments);
         for (int run = 0; run < runs.getCount(); run++) {
             int firstRow = runs.getStart(run);
             boolean tracked = tracksKey(runs.getKeyId(run));
             int start = tracked ? firstRow - frames.getPreviousSizes()[run] : firstRow + 1 - sizes[firstRow];
             int end = tracked ? firstRow : start;
-            FrameAccumulator accumulator = getOrCreateAccumulator(runs.getKeyId(run));
+            AggregateState accumulator = getOrCreateAccumulator(runs.getKeyId(run));
             cursor.seekRun(run);
             for (int row = firstRow; row < runs.getEnd(run); row++) {
                 for (; start <= row - sizes[row]; start++) {
-                    accumulator.addPosition(cursor, start, -1);
+                    cursor.removeRow(start, accumulator);
                 }
                 for (; end <= row; end++) {
-                    accumulator.addPosition(cursor, end, 1);
+                    cursor.addRow(end, accumulator);
                 }
                 if (results != null) {
-                    accumulator.writeResult(results, row);
+                    resultFunction.writeResult(accumulator, constant, results, row);
                 }
             }
         }
@@ -135,14 +160,14 @@ public final class AccumulatorTable extends FrameFunction {
     private long measureKeys(int[] keyIds, int count) {
         long byteCount = 0;
         for (int i = 0; i < count; i++) {
-            FrameAccumulator accumulator = findAccumulator(keyIds[i]);
+            AggregateState accumulator = findAccumulator(keyIds[i]);
             byteCount += accumulator == null ? 0 : accumulator.getRetainedBytes();
         }
         return byteCount;
     }
 
-    private FrameAccumulator getOrCreateAccumulator(int keyId) {
-        FrameAccumulator accumulator = findAccumulator(keyId);
+    private AggregateState getOrCreateAccumulator(int keyId) {
+        AggregateState accumulator = findAccumulator(keyId);
         if (accumulator == null) {
             accumulator = factory.get();
             accumulators = ObjectArrays.grow(accumulators, keyId + 1);
@@ -152,7 +177,7 @@ public final class AccumulatorTable extends FrameFunction {
         return accumulator;
     }
 
-    private @Nullable FrameAccumulator findAccumulator(int keyId) {
+    private @Nullable AggregateState findAccumulator(int keyId) {
         return keyId >= 0 && keyId < accumulators.length ? accumulators[keyId] : null;
     }
 }

@@ -12,6 +12,7 @@ import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +47,13 @@ public final class FrameColumn implements ColumnReader {
     /** Creates a column. If {@code sharesRecords}, any sums are fields of the operator's key records, which saves cache misses. */
     public FrameColumn(
             OverCall call,
-            ArgumentValues argument,
+            List<ArgumentValues> arguments,
             FrameBounds bounds,
             boolean sharesRecords,
             @Nullable FrameColumn earliest) {
         this.bounds = bounds;
         this.earliest = earliest;
+        ArgumentValues argument = arguments.getFirst();
         keys = argument.getKeys();
         AggregateFunction aggregate = call.aggregate().function();
         sumsWideValues = (aggregate == AggregateFunction.SUM || aggregate == AggregateFunction.AVG)
@@ -59,7 +61,7 @@ public final class FrameColumn implements ColumnReader {
                 && argument.getType().precision() > Decimals.MAX_WORD_DIGITS;
         runBuffer = keys.getBorrower().bindIndexArray();
         runResults = new RunResults(argument, call.aggregate().type());
-        functionFactory = () -> FrameFunction.create(call, argument, bounds, sharesRecords);
+        functionFactory = () -> FrameFunction.create(call, arguments, bounds, sharesRecords);
         function = functionFactory.get();
     }
 

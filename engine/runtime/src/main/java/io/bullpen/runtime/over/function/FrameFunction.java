@@ -9,6 +9,7 @@ import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.sum.SumFormat;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * An algorithm for one call. It may keep state for a key, which it then <em>tracks</em>. It must see every run of a tracked
@@ -18,10 +19,12 @@ abstract class FrameFunction {
     private final BitSet trackedKeys = new BitSet();
 
     /** Returns the fastest function for the values and frames so far. */
-    static FrameFunction create(OverCall call, ArgumentValues argument, FrameBounds bounds, boolean sharesRecords) {
+    static FrameFunction create(
+            OverCall call, List<ArgumentValues> arguments, FrameBounds bounds, boolean sharesRecords) {
         if (bounds.isUnbounded()) {
-            return new AccumulatorTable(call, argument);
+            return new AccumulatorTable(call, arguments);
         }
+        ArgumentValues argument = arguments.getFirst();
         AggregateCall aggregate = call.aggregate();
         return switch (aggregate.function()) {
             case COUNT, SUM, AVG -> {
@@ -30,20 +33,20 @@ abstract class FrameFunction {
                 }
                 SumFormat format = SumFormat.chooseFormat(aggregate.function(), argument, bounds.getMaxSize());
                 yield format == null
-                        ? new AccumulatorTable(call, argument)
+                        ? new AccumulatorTable(call, arguments)
                         : new SlidingSum(aggregate, argument, bounds, format, sharesRecords);
             }
             case MIN, MAX ->
                 SlidingExtreme.supportsValues(argument)
                         ? new SlidingExtreme(aggregate.function(), argument)
-                        : new AccumulatorTable(call, argument);
+                        : new AccumulatorTable(call, arguments);
             case LAG ->
                 new FrameValue(
                         argument,
                         frames -> frames.loadPrecedingValues((int) call.frame().preceding()));
             case FIRST_VALUE -> new FrameValue(argument, Frames::loadFirstValues);
-            case COUNT_DISTINCT, VAR_POP, VAR_SAMP, EMA -> new AccumulatorTable(call, argument);
             case LAST_VALUE -> throw new IllegalArgumentException("LAST_VALUE is its argument, and needs no frame");
+            default -> new AccumulatorTable(call, arguments);
         };
     }
 

@@ -1,11 +1,9 @@
 package io.bullpen.runtime.over.history;
 
-import io.bullpen.data.ByteReader;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
-import io.bullpen.data.VectorRows;
+import io.bullpen.functions.aggregate.ArgumentDomain;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.ColumnBuffer;
@@ -13,7 +11,7 @@ import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.block.ValueReader;
 import io.bullpen.runtime.over.key.OperatorKeys;
-import io.bullpen.runtime.state.VectorCodec;
+import io.bullpen.runtime.state.ValueDomain;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +25,6 @@ public final class ArgumentValues {
     private final Supplier<RingList> blockRings;
     private final ColumnBuffer strings;
 
-    private final Vector single;
-
     /** Creates the values of {@code argument}, which is null for {@code COUNT(*)}. */
     public ArgumentValues(@Nullable Expression argument, BlockInput input, OperatorKeys keys, RowHistory history) {
         this.keys = keys;
@@ -39,9 +35,6 @@ public final class ArgumentValues {
         blockRings = keys.getBorrower().bindBuffer(RingList.class, RingList::new);
         strings = new ColumnBuffer(type);
         reader = argument == null ? null : new ValueReader(argument, input, strings);
-        single = new Vector(type);
-        single.setDictionary(getDictionary());
-        single.reset(1);
     }
 
     public SqlType getType() {
@@ -100,24 +93,8 @@ public final class ArgumentValues {
         };
     }
 
-    public void writeValue(ByteWriter target, long high, long low) {
-        single.setWide(0, high, low);
-        VectorCodec.writeRows(target, single, 1);
-    }
-
-    /** Returns a reused vector whose row 0 is what {@link #writeValue} wrote. */
-    public Vector readValue(ByteReader source) {
-        VectorCodec.readRows(source, single, 1);
-        return single;
-    }
-
-    /** Compares two values that are not NULL. */
-    public int compareValues(long high, long low, long otherHigh, long otherLow) {
-        return switch (type.kind()) {
-            case VARCHAR -> VectorRows.compareStrings(getDictionary(), (int) low, getDictionary(), (int) otherLow);
-            case DOUBLE -> Double.compare(Double.longBitsToDouble(low), Double.longBitsToDouble(otherLow));
-            default -> high == otherHigh ? Long.compareUnsigned(low, otherLow) : Long.compare(high, otherHigh);
-        };
+    public ArgumentDomain createDomain() {
+        return new ValueDomain(type, getDictionary());
     }
 
     public long getDictionaryBytes() {

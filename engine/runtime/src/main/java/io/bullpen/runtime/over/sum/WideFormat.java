@@ -3,11 +3,11 @@ package io.bullpen.runtime.over.sum;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.functions.aggregate.AggregateResults;
 import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.expression.MagnitudeBounds;
 import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.ValueArray;
-import io.bullpen.runtime.state.AggregateResults;
 import org.jspecify.annotations.Nullable;
 
 /** Integers or unscaled decimals with {@code scale} that need two digits. For frames of 200 rows, those hold 102 bits. */

@@ -1,6 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.TypeKind;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
@@ -10,9 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Derives the accumulators of calls. Calls that need the same state of an equal argument share one. */
+/**
+ * Derives the accumulators of calls. Calls that need the same state of equal inputs share one. The most frequent
+ * functions keep their state in words that generated loops update, and all others run their definition.
+ */
 final class AccumulatorSet {
     private final GroupStore store;
     private final boolean ordered;
@@ -56,8 +59,7 @@ final class AccumulatorSet {
                         () -> ordered
                                 ? new OrderedFirstLastAccumulator(function, getArgument(call), store)
                                 : new FirstLastAccumulator(function, getArgument(call), store))::writeValues;
-            case VAR_POP, VAR_SAMP -> addVariance(call);
-            case LAG, EMA -> throw new IllegalArgumentException(function + " applies to OVER frames, not to windows");
+            default -> addState(call).bindResults(call);
         };
     }
 
@@ -91,19 +93,21 @@ final class AccumulatorSet {
                 () -> new IntegerSumAccumulator(getArgument(call), store));
     }
 
-    private ResultWriter addVariance(AggregateCall call) {
-        var moments = shareState(
+    private StateAccumulator addState(AggregateCall call) {
+        var factory = call.function().getDefinition().stateFactory();
+        return shareState(
                 call,
-                AggregateFunction.VAR_POP,
-                MomentsAccumulator.class,
-                () -> new MomentsAccumulator(getArgument(call)));
-        return (groups, rowCount, target) -> moments.writeVariances(groups, rowCount, call.function(), target);
+                factory,
+                StateAccumulator.class,
+                () -> call.function().hasTrait(AggregateDefinition.Trait.RETAINS_VALUES)
+                        ? new StateAccumulator.OfValues(call.listInputs(), factory)
+                        : new StateAccumulator(call.listInputs(), factory));
     }
 
     private <T extends Accumulator> T shareState(
-            AggregateCall call, AggregateFunction stateFunction, Class<T> type, Supplier<T> factory) {
+            AggregateCall call, Object stateKind, Class<T> type, Supplier<T> factory) {
         SharedAccumulator shared = accumulators.computeIfAbsent(
-                new StateKey(stateFunction, call.argument()), _ -> new SharedAccumulator(factory.get()));
+                new StateKey(stateKind, call.listInputs()), _ -> new SharedAccumulator(factory.get()));
         shared.callNames().add(call.name());
         return type.cast(shared.accumulator());
     }
@@ -112,6 +116,6 @@ final class AccumulatorSet {
         return Objects.requireNonNull(call.argument(), () -> call.function() + " requires an argument: " + call.name());
     }
 
-    private record StateKey(
-            AggregateFunction function, @Nullable Expression argument) {}
+    /** The {@code kind} is a function or a state factory. */
+    private record StateKey(Object kind, List<Expression> inputs) {}
 }

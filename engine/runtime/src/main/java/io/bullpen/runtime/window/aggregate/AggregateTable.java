@@ -97,7 +97,7 @@ public final class AggregateTable {
      */
     public void addMultiplicities(int[] sources, int[] targets, int groupCount, int change) {
         for (SharedAccumulator shared : accumulators) {
-            if (shared.accumulator() instanceof DistinctAccumulator distinct) {
+            if (shared.accumulator() instanceof ValueSetAccumulator distinct) {
                 distinct.addMultiplicities(new GroupedRows(sources, targets, groupCount), change);
             }
         }
@@ -121,18 +121,18 @@ public final class AggregateTable {
 
     /** Returns about the stored size of the distinct values of one argument in all groups. */
     public long estimateDistinctBytes() {
-        return findMaximum(DistinctAccumulator::estimateValueBytes);
+        return findMaximum(ValueSetAccumulator::estimateValueBytes);
     }
 
     /** Returns about the stored size of the largest set of distinct values. */
     public long estimateLargestSetBytes() {
-        return findMaximum(DistinctAccumulator::estimateLargestSetBytes);
+        return findMaximum(ValueSetAccumulator::estimateLargestSetBytes);
     }
 
-    private long findMaximum(ToLongFunction<DistinctAccumulator> estimator) {
+    private long findMaximum(ToLongFunction<ValueSetAccumulator> estimator) {
         long maxBytes = 0;
         for (int i = 0; i < accumulators.size(); i++) {
-            if (accumulators.get(i).accumulator() instanceof DistinctAccumulator distinct) {
+            if (accumulators.get(i).accumulator() instanceof ValueSetAccumulator distinct) {
                 maxBytes = Math.max(maxBytes, estimator.applyAsLong(distinct));
             }
         }
@@ -186,11 +186,11 @@ public final class AggregateTable {
     /** A part of the state of a group. */
     public enum Scope {
         ALL,
-        /** All but the value sets of {@code COUNT(DISTINCT)}, whose size grows with the number of rows. */
+        /** All but the value sets of {@code COUNT(DISTINCT)} and percentiles, whose size grows with the number of rows. */
         SCALARS;
 
         private boolean includes(Accumulator accumulator) {
-            return this == ALL || !(accumulator instanceof DistinctAccumulator);
+            return this == ALL || !(accumulator instanceof ValueSetAccumulator);
         }
     }
 }

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  *
  * <p>The group of a sliding window has <em>multiplicities</em> instead: for each ID, the number of its panes that contain it.
  */
-final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
+final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements ValueSetAccumulator {
     private static final int MIN_COMPACTION_SIZE = 1 << 14;
     private static final int MAX_DECODED_BYTES = 1 << 20;
     private static final long MAP_OVERHEAD_BYTES = 112;
@@ -45,7 +45,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
     private long compactionSize = MIN_COMPACTION_SIZE;
 
     DistinctAccumulator(Expression argument, GroupStore store) {
-        super(argument, new GroupObjects<>(IdSet::new, IdSet::getRetainedBytes));
+        super(List.of(argument), new GroupObjects<>(IdSet::new, IdSet::getRetainedBytes));
         this.store = store;
         values = new KeyTable(List.of(argument.type()));
         selectedValues = new Vector[] {new Vector(argument.type())};
@@ -109,8 +109,8 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         }
     }
 
-    /** Adds {@code change} to the multiplicity of each value of the source groups. */
-    void addMultiplicities(GroupedRows batch, int change) {
+    @Override
+    public void addMultiplicities(GroupedRows batch, int change) {
         for (int i = 0; i < batch.size(); i++) {
 
             Int2IntOpenHashMap counts = multiplicities.getOrCreateObject(batch.groups()[i]);
@@ -141,14 +141,16 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> {
         }
     }
 
-    long estimateValueBytes() {
+    @Override
+    public long estimateValueBytes() {
         Vector column = values.getColumn(0);
         return column.getType().kind() == TypeKind.VARCHAR
                 ? column.getDictionary().getOffset(column.getDictionary().size())
                 : (long) values.size() * Long.BYTES;
     }
 
-    long estimateLargestSetBytes() {
+    @Override
+    public long estimateLargestSetBytes() {
         return estimateValueBytes()
                 * Math.min(values.size(), GroupBitmaps.ID_LIMIT + largestSetSize)
                 / Math.max(1, values.size());

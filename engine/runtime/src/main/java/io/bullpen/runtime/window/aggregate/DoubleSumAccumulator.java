@@ -1,13 +1,12 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.ByteReader;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.functions.aggregate.AggregateResults;
+import io.bullpen.functions.aggregate.AggregateState;
+import io.bullpen.functions.aggregate.ExactSum;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.state.AggregateResults;
-import io.bullpen.runtime.state.ExactSum;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.util.List;
@@ -25,7 +24,7 @@ final class DoubleSumAccumulator implements Accumulator {
     private final GroupStore store;
     private final PresenceBit presence;
     private final int offset;
-    private final Residues residues;
+    private final StateAccumulator residues;
     private final WordUpdate valueUpdate;
     private final WordUpdate sumUpdate;
 
@@ -33,7 +32,7 @@ final class DoubleSumAccumulator implements Accumulator {
         this.store = store;
         presence = store.reservePresenceBit();
         offset = store.reserveWords(0, 0);
-        residues = new Residues(argument);
+        residues = new StateAccumulator(List.of(argument), _ -> new ExactSum());
         valueUpdate = new WordUpdate(
                 offset,
                 presence,
@@ -81,11 +80,11 @@ final class DoubleSumAccumulator implements Accumulator {
             double highError = ExactSum.computeRoundingError(high, value);
             double lowError = ExactSum.computeRoundingError(low, highError);
             if (lowError != 0) {
-                residues.objects.getOrCreateObject(group).add(lowError);
+                addResidue(group, lowError);
             }
             return low + highError;
         }
-        residues.objects.getOrCreateObject(group).add(value);
+        addResidue(group, value);
         return low;
     }
 
@@ -135,35 +134,18 @@ final class DoubleSumAccumulator implements Accumulator {
     private double roundSum(int group) {
         double high = Double.longBitsToDouble(store.getWord(group, offset));
         double low = Double.longBitsToDouble(store.getWord(group, offset + 1));
-        ExactSum residue = residues.objects.findObject(group);
+        AggregateState residue = residues.objects.findObject(group);
         if (residue == null) {
             return high + low;
         }
         ExactSum sum = new ExactSum();
-        sum.add(residue);
+        sum.addState(residue);
         sum.add(high);
         sum.add(low);
         return sum.roundToDouble();
     }
 
-    private static final class Residues extends ObjectAccumulator<ExactSum> {
-        Residues(Expression argument) {
-            super(argument, new GroupObjects<>(ExactSum::new, ExactSum::getRetainedBytes));
-        }
-
-        @Override
-        void addObject(ExactSum target, ExactSum source) {
-            target.add(source);
-        }
-
-        @Override
-        void serializeState(int group, ByteWriter target) {
-            objects.getOrCreateObject(group).writeTo(target);
-        }
-
-        @Override
-        void addSerialized(int group, ByteReader source) {
-            objects.getOrCreateObject(group).addFrom(source);
-        }
+    private void addResidue(int group, double value) {
+        ((ExactSum) residues.objects.getOrCreateObject(group)).add(value);
     }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ final class GroupObjects<T> {
 
     /** The size of the objects of all other groups. */
     private long measuredBytes;
+
+    private long peakObjectBytes;
 
     GroupObjects(Supplier<T> factory, ToLongFunction<T> sizeEstimator) {
         this.factory = factory;
@@ -57,6 +60,25 @@ final class GroupObjects<T> {
         }
     }
 
+    /** Replaces each object with a new one, after passing both to {@code copier}. */
+    void replaceObjects(BiConsumer<T, T> copier) {
+        for (int group = 0; group < objects.size(); group++) {
+            T object = objects.get(group);
+            if (object != null) {
+                markChanged(group, object);
+                T replacement = factory.get();
+                copier.accept(object, replacement);
+                objects.set(group, replacement);
+            }
+        }
+    }
+
+    /** Returns an upper bound of the largest object's fraction of {@link #getRetainedBytes}. */
+    double estimateLargestShare() {
+        long totalBytes = Math.max(1, getRetainedBytes());
+        return Math.min(1, (double) peakObjectBytes / totalBytes);
+    }
+
     boolean isEmpty() {
         return objects.isEmpty();
     }
@@ -65,7 +87,9 @@ final class GroupObjects<T> {
         for (int i = 0; i < changedGroups.size(); i++) {
             int group = changedGroups.getInt(i);
             changed[group] = false;
-            measuredBytes += measureObject(objects.get(group));
+            long byteCount = measureObject(objects.get(group));
+            measuredBytes += byteCount;
+            peakObjectBytes = Math.max(peakObjectBytes, byteCount);
         }
         changedGroups.clear();
         return (long) objects.size() * Integer.BYTES + measuredBytes;

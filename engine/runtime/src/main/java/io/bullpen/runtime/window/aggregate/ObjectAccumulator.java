@@ -14,10 +14,10 @@ import java.util.List;
 abstract class ObjectAccumulator<T> implements Accumulator {
     final GroupObjects<T> objects;
 
-    private final Expression argument;
+    private final List<Expression> inputs;
 
-    ObjectAccumulator(Expression argument, GroupObjects<T> objects) {
-        this.argument = argument;
+    ObjectAccumulator(List<Expression> inputs, GroupObjects<T> objects) {
+        this.inputs = inputs;
         this.objects = objects;
     }
 
@@ -38,7 +38,7 @@ abstract class ObjectAccumulator<T> implements Accumulator {
 
     @Override
     public final List<Expression> getInputs() {
-        return List.of(argument);
+        return inputs;
     }
 
     @Override

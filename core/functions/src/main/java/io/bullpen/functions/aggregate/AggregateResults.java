@@ -1,4 +1,4 @@
-package io.bullpen.runtime.state;
+package io.bullpen.functions.aggregate;
 
 import io.bullpen.data.Decimals;
 import io.bullpen.data.EvaluationError;

@@ -1,4 +1,4 @@
-package io.bullpen.runtime.state;
+package io.bullpen.functions.aggregate;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -14,7 +14,7 @@ import java.util.Arrays;
  *
  * <p>A sum of doubles has no digits for as long as two doubles, which hold about 106 bits, represent it exactly.
  */
-public final class ExactSum {
+public final class ExactSum extends AggregateState {
     private static final int DIGIT_BITS = 32;
     private static final long DIGIT_MASK = (1L << DIGIT_BITS) - 1;
     private static final int FRACTION_BITS = Double.PRECISION - 1;
@@ -32,6 +32,16 @@ public final class ExactSum {
     private double high;
 
     private double low;
+
+    @Override
+    public void addRow(ArgumentRow row) {
+        add(row.getDouble());
+    }
+
+    @Override
+    public void addState(AggregateState other) {
+        add((ExactSum) other);
+    }
 
     public void add(double value) {
         if (digits.length == 0) {
@@ -121,6 +131,7 @@ public final class ExactSum {
     }
 
     /** Writes the index of the first digit, the digit count and the digits, as varints. */
+    @Override
     public void writeTo(ByteWriter target) {
         if (high != 0 || low != 0) {
             // This sum stays in its faster form.
@@ -139,6 +150,7 @@ public final class ExactSum {
     }
 
     /** Adds a sum that {@link #writeTo} wrote. */
+    @Override
     public void addFrom(ByteReader source) {
         int first = source.readVarintAsInt();
         int digitCount = source.readVarintAsInt();
@@ -149,6 +161,7 @@ public final class ExactSum {
         countAddition();
     }
 
+    @Override
     public long getRetainedBytes() {
         return OVERHEAD_BYTES + (long) digits.length * Long.BYTES;
     }
@@ -177,6 +190,19 @@ public final class ExactSum {
         long productLow = left * right;
         addScaled(productLow, exponent);
         addScaled(Math.multiplyHigh(left, right) + (productLow >>> 63), exponent + Long.SIZE);
+    }
+
+    /** Adds {@code sign * left * right * 2^exponent}, for 128-bit factors of at most 38 digits. */
+    void addWideProduct(int sign, long leftHigh, long leftLow, long rightHigh, long rightLow, int exponent) {
+        if (leftHigh == leftLow >> 63 && rightHigh == rightLow >> 63 && leftLow != Long.MIN_VALUE) {
+            addProduct(sign * leftLow, rightLow, exponent);
+            return;
+        }
+        for (int shift = 0; shift <= Long.SIZE; shift += DIGIT_BITS) {
+            long part = sign * (shift == Long.SIZE ? leftHigh : (leftLow >>> shift) & DIGIT_MASK);
+            addProduct(part, rightLow, exponent + shift);
+            addProduct(part, rightHigh + (rightLow >>> 63), exponent + shift + Long.SIZE);
+        }
     }
 
     /** Adds {@code other * factor * 2^(32 * digitShift)}. */
@@ -210,11 +236,11 @@ public final class ExactSum {
         countAddition();
     }
 
-    void subtractSquare(ExactSum other) {
-        other.moveDoublesToDigits();
-        for (int i = 0; i < other.digits.length; i++) {
-            if (other.digits[i] != 0) {
-                addMultiple(other, -other.digits[i], other.firstDigit + i);
+    void subtractProduct(ExactSum left, ExactSum right) {
+        right.moveDoublesToDigits();
+        for (int i = 0; i < right.digits.length; i++) {
+            if (right.digits[i] != 0) {
+                addMultiple(left, -right.digits[i], right.firstDigit + i);
             }
         }
     }

@@ -1,19 +1,18 @@
-package io.bullpen.runtime.over.accumulator;
+package io.bullpen.functions.aggregate;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
-import io.bullpen.runtime.over.history.ArgumentValues;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
 
 /** COUNT(DISTINCT), as the number of occurrences of each value in the frame. */
-final class DistinctCounter extends FrameAccumulator.Persistent {
+final class DistinctCounter extends AggregateState {
     private static final int ENTRY_BYTES = 40;
 
-    private final ArgumentValues values;
+    private final ArgumentDomain values;
     private final Long2IntOpenHashMap wordCounts = new Long2IntOpenHashMap(1);
     private final Map<WideValue, Integer> wideCounts = new HashMap<>();
 
@@ -25,13 +24,22 @@ final class DistinctCounter extends FrameAccumulator.Persistent {
 
     private record WideValue(long high, long low) {}
 
-    DistinctCounter(ArgumentValues values, boolean unbounded) {
-        this.values = values;
-        this.unbounded = unbounded;
+    DistinctCounter(StateContext context) {
+        values = context.domains().getFirst();
+        unbounded = !context.bounded();
     }
 
     @Override
-    void addValue(long high, long low, int sign) {
+    public void addRow(ArgumentRow row) {
+        addValue(row.high, row.low, 1);
+    }
+
+    @Override
+    public void removeRow(ArgumentRow row) {
+        addValue(row.high, row.low, -1);
+    }
+
+    private void addValue(long high, long low, int sign) {
         if (high != low >> 63) {
             wideCounts.merge(
                     new WideValue(high, low),
@@ -46,14 +54,26 @@ final class DistinctCounter extends FrameAccumulator.Persistent {
         }
     }
 
-    @Override
-    public void writeResult(Vector target, int row) {
+    void writeCount(Vector target, int row) {
         target.getWords()[row] = countValues();
     }
 
     @Override
-    public void writeState(ByteWriter target, boolean complete) {
-        int first = complete ? 0 : writtenLogSize;
+    public void writeTo(ByteWriter target) {
+        writeLog(target, 0);
+    }
+
+    @Override
+    public void writeDelta(ByteWriter target) {
+        writeLog(target, writtenLogSize);
+    }
+
+    @Override
+    public boolean hasAdditiveDeltas() {
+        return true;
+    }
+
+    private void writeLog(ByteWriter target, int first) {
         target.writeVarint((log.size() - first) / 2);
         for (int i = first; i < log.size(); i += 2) {
             values.writeValue(target, log.getLong(i), log.getLong(i + 1));
@@ -62,12 +82,7 @@ final class DistinctCounter extends FrameAccumulator.Persistent {
     }
 
     @Override
-    public void readState(ByteReader source) {
-        appendState(source);
-    }
-
-    @Override
-    public void appendState(ByteReader source) {
+    public void addFrom(ByteReader source) {
         for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
             Vector value = values.readValue(source);
             addValue(value.getHighWord(0), value.getWords()[0], 1);
