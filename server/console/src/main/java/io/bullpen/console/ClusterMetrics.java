@@ -75,6 +75,16 @@ final class ClusterMetrics {
                     .count();
             addGauge("workers", "Workers by state.", Labels.of("state", StatusViews.formatConstant(state)), count);
         }
+        for (ClusterStatus.Role role : ClusterStatus.Role.values()) {
+            long count = status.workers().stream()
+                    .filter(worker -> worker.state() != ClusterStatus.State.FAILED && worker.getRole() == role)
+                    .count();
+            addGauge(
+                    "worker_roles",
+                    "Running workers by role.",
+                    Labels.of("role", StatusViews.formatConstant(role)),
+                    count);
+        }
     }
 
     /** The other metrics matter most when Kafka does not answer, so a failure only omits the stored offsets. */
@@ -138,6 +148,12 @@ final class ClusterMetrics {
     private void addProgress(Labels labels, DataflowProgress progress) {
         boolean running = progress.dataflow().error() == null && status.isRunning(progress.dataflow());
         addGauge("dataflow_running", "1 if all tasks of the dataflow run.", labels, running ? 1 : 0);
+        addGauge("dataflow_active_workers", "The workers of the active copy.", labels, progress.getActiveWorkerCount());
+        addGauge(
+                "dataflow_copies",
+                "The active copy and the standbys that keep up with it.",
+                labels,
+                progress.getCopyCount());
         addGauge(
                 "output_age_seconds",
                 "The age of the event time below which all output is committed.",

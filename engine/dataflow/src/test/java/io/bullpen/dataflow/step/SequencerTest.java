@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -26,6 +27,7 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -164,16 +166,75 @@ class SequencerTest {
         assertThat(steps).extracting(TaskMessage.StepStart::checkpoint).containsExactly(false, true, false, true);
     }
 
-    private void startSequencer(Position... committedPositions) {
-        DataflowEntry created = new DataflowEntry(DATAFLOW_ID, List.of("t"), 0, List.of(), true);
-        var recovery = new Generation.Recovery(
+    @Test
+    void endsAStandbysStepsWhereTheActiveGenerationMayHaveCommittedAndGoesNoFurther() {
+        startStandby();
+        followSteps(catalog.version(), /* committedNanos= */ 10, 20, 30);
+
+        for (int limit : List.of(5, 20, 20, 25, 100, 100)) {
+            reportLimit(limit);
+            simulator.runFor(10_000);
+        }
+
+        assertStepEnds(10, 20, 30);
+        assertThat(steps).noneMatch(TaskMessage.StepStart::checkpoint);
+    }
+
+    @Test
+    void keepsAStandbyWaitingForTheCatalogOfTheActiveSteps() {
+        startStandby();
+        followSteps(catalog.version() + 1, /* committedNanos= */ 20);
+        reportLimit(100);
+        assertStepEnds();
+
+        recordChanges(addPlanVersion(15));
+        reportLimit(100);
+
+        assertStepEnds(15, 20);
+    }
+
+    @Test
+    void endsStepsAtTheStoredPositionsThatAStandbyHasMissed() {
+        startStandby();
+        followSteps(catalog.version(), /* committedNanos= */ 10);
+        reportLimit(100);
+
+        sequencer.takeOver(createRecovery(Position.atTime(30), Position.atTime(40)));
+        for (int count = 0; count < 3; count++) {
+            reportBacklog(Position.atTime(100));
+        }
+
+        assertStepEnds(10, 30, 40, 100);
+    }
+
+    private void followSteps(long catalogVersion, long committedNanos, long... endsNanos) {
+        List<Position> ends =
+                Arrays.stream(endsNanos).mapToObj(Position::atTime).toList();
+        sequencer.followSteps(
+                new TaskMessage.ActiveSteps(catalogVersion, Position.atTime(committedNanos), Position.BEGINNING, ends));
+    }
+
+    private static Generation.Recovery createRecovery(Position... committedPositions) {
+        return new Generation.Recovery(
                 1,
-                created.proposeGeneration().recovery().checkpoint(),
+                Checkpoint.createInitial(Position.atTime(0), List.of()),
                 new OutputPositions(List.of(committedPositions), Map.of()),
                 Map.of(),
                 Map.of(),
                 RowCounts.ZERO);
-        DataflowEntry dataflow = created.withGeneration(new Generation(1, true, List.of(), recovery));
+    }
+
+    private void startStandby() {
+        startGeneration(new Generation(1, /* active= */ false, List.of(), createRecovery()));
+    }
+
+    private void startSequencer(Position... committedPositions) {
+        startGeneration(new Generation(1, /* active= */ true, List.of(), createRecovery(committedPositions)));
+    }
+
+    private void startGeneration(Generation generation) {
+        DataflowEntry created = new DataflowEntry(DATAFLOW_ID, List.of("t"), 0, List.of(), true);
+        DataflowEntry dataflow = created.withGeneration(generation);
         TaskSettings settings = TaskSettings.forHeap(1 << 28, Path.of("unused"));
         sequencer = new Sequencer(scope, dataflow, settings, INTERVAL_MILLIS, checkpoints, steps::add);
         sequencer.start();

@@ -95,6 +95,15 @@ public record ClusterStatus(
                         standby.recovery().checkpoint().position(), Long.MAX_VALUE));
     }
 
+    /** Counts the active copy of {@code dataflow} if it runs, and the standbys that keep up with it. */
+    public long countCurrentCopies(DataflowEntry dataflow) {
+        return dataflow.listCopies().stream()
+                .filter(copy -> copy.active()
+                        ? isRunning(dataflow)
+                        : findStandbyStatus(dataflow, copy).isCurrent())
+                .count();
+    }
+
     /** Returns true if {@code dataflow} has tasks, and all of them report. */
     public boolean isRunning(DataflowEntry dataflow) {
         Generation generation = dataflow.generation();
@@ -163,9 +172,27 @@ public record ClusterStatus(
                 .toList();
     }
 
-    /** One worker, with the tasks of its last heartbeat. */
+    /** One worker, with the tasks of its last heartbeat, of all copies. */
     public record WorkerStatus(
-            String id, String address, int threadCount, State state, long heartbeatAgeMillis, List<TaskStatus> tasks) {}
+            String id, String address, int threadCount, State state, long heartbeatAgeMillis, List<TaskStatus> tasks) {
+        public List<TaskStatus> listActiveTasks() {
+            return tasks.stream().filter(task -> task.standby() == null).toList();
+        }
+
+        public Role getRole() {
+            if (tasks.isEmpty()) {
+                return Role.IDLE;
+            }
+            return listActiveTasks().isEmpty() ? Role.STANDBY : Role.ACTIVE;
+        }
+    }
+
+    /** Whether a worker runs a task of an active copy, only tasks of standbys, or none. */
+    public enum Role {
+        ACTIVE,
+        STANDBY,
+        IDLE
+    }
 
     /** Whether a worker can be given tasks. */
     public enum State {

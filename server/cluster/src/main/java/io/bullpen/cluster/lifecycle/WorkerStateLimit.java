@@ -20,11 +20,8 @@ final class WorkerStateLimit {
         long stateBytes = 0;
         double threadLimitBytes = 0;
         Map<Integer, Long> bytesByQuery = new TreeMap<>();
-        for (TaskStatus task : worker.tasks()) {
-            // A standby that does not fit its workers fails, and suspends no query.
-            if (task.standby() != null) {
-                continue;
-            }
+        // A standby that does not fit its workers fails, and suspends no query.
+        for (TaskStatus task : worker.listActiveTasks()) {
             stateBytes += task.metrics().getOrDefault(TaskMetric.STATE_BYTES, 0L);
             threadLimitBytes = (double) task.metrics().getOrDefault(TaskMetric.STATE_LIMIT_BYTES, Long.MAX_VALUE);
             task.diagnostics().largestStateShares().forEach((id, bytes) -> bytesByQuery.merge(id, bytes, Long::sum));

@@ -47,7 +47,7 @@ public final class Membership {
 
         /** True if the leader's own link to the worker has failed since the last heartbeat. */
         boolean unreachable;
-        /** True if the log has stopped answering the worker, but not the leader. */
+        /** True if the worker no longer hears from a peer, or from the log while the leader does. */
         boolean disconnected;
 
         int failureCount;
@@ -80,7 +80,8 @@ public final class Membership {
         member.heartbeat = heartbeat;
         member.heartbeatMillis = nowMillis;
         member.unreachable = false;
-        member.disconnected = leaderConnectedToLog && !heartbeat.connectedToLog() && !heartbeat.throttled();
+        member.disconnected = heartbeat.silentPeer()
+                || (leaderConnectedToLog && !heartbeat.connectedToLog() && !heartbeat.throttled());
         member.deadlineMillis = nowMillis + computeTimeoutMillis();
         for (NodeMessage.GenerationFailure failure : heartbeat.failures()) {
             streamUnreachable(failure)

@@ -122,6 +122,7 @@ final class StandbyPolicy {
         }
         if (moving
                 && (allocator.getTaskCount() == 0
+                        || dataflow.isSideOutputPass()
                         || waitedMillis > (draining ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
             return Optional.of(new DataflowChange.ProposeGeneration());
         }

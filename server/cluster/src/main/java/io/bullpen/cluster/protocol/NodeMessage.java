@@ -20,18 +20,23 @@ public sealed interface NodeMessage {
      *
      * @param connectedToLog true if a fetch of the catalog has succeeded recently
      * @param throttled true if the log answers, but a quota delays the fetches of the catalog
+     * @param silentPeer true if the heartbeats of another worker have stopped arriving
      * @param draining true if the worker wants to exit once it has no task
-     * @param failures the active generations in which a task of this worker has failed
+     * @param failures the generations in which a task of this worker has failed
      */
     record Heartbeat(
             WorkerIdentity worker,
             long catalogVersion,
             boolean connectedToLog,
             boolean throttled,
+            boolean silentPeer,
             boolean draining,
             List<TaskStatus> tasks,
             List<GenerationFailure> failures)
             implements NodeMessage {}
+
+    /** Tells another worker of the same copy that the link from {@code address} works. */
+    record PeerHeartbeat(String address) implements NodeMessage {}
 
     /** Asks a task to hold until the catalog is newer than {@code catalogVersion}. */
     record HoldRequest(TaskId task, long catalogVersion, boolean includeReader, String replyAddress)

@@ -50,6 +50,7 @@ public final class Worker implements AutoCloseable {
     private final Scope scope;
     private final CatalogLog catalogLog;
     private final HoldExpiry holdExpiry;
+    private final PeerMonitor peers;
     private final MemoryAccount memory;
     private final TaskHost host;
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
@@ -61,7 +62,7 @@ public final class Worker implements AutoCloseable {
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean draining;
-    private int assignedWorkerCount;
+    private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
 
     public Worker(
             String id, NodeEnvironment environment, List<? extends Scheduler> taskThreads, TaskSettings settings) {
@@ -73,6 +74,7 @@ public final class Worker implements AutoCloseable {
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
+        peers = new PeerMonitor(environment);
         memory = new MemoryAccount(settings.maxMemoryBytes(), taskThreads.size());
         host = new Host(settings);
     }
@@ -110,7 +112,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private void onCatalog(Catalog catalog) {
-        assignedWorkerCount = catalog.countAssignedWorkers();
+        heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(catalog.countAssignedWorkers());
         for (Map.Entry<TaskId, Task> entry : List.copyOf(tasks.entrySet())) {
             if (catalog.hasCopy(entry.getKey().dataflowId(), entry.getKey().generation())) {
                 entry.getValue().deliverCatalog(catalog);
@@ -128,9 +130,7 @@ public final class Worker implements AutoCloseable {
                         && catalog.listMerges(task.dataflowId()).stream().anyMatch(Merge::isPending))) {
             holdExpiry.watchVersion(catalog.version());
         }
-        catalogLog.setFrequentFetches(tasks.keySet().stream()
-                .map(task -> Objects.requireNonNull(catalog.dataflows().get(task.dataflowId())))
-                .anyMatch(dataflow -> dataflow.listCopies().size() > 1));
+        watchReplicatedCopies(catalog);
         List<NodeMessage.HoldRequest> holds = List.copyOf(deferredHolds);
         deferredHolds.clear();
         holds.forEach(this::onHoldRequest);
@@ -157,6 +157,18 @@ public final class Worker implements AutoCloseable {
         }
     }
 
+    /** Faster detection of failures costs messages, and is useful only if a standby can take over. */
+    private void watchReplicatedCopies(Catalog catalog) {
+        List<Generation> copies = catalog.dataflows().values().stream()
+                .map(DataflowEntry::listCopies)
+                .filter(all -> all.size() > 1)
+                .flatMap(List::stream)
+                .filter(copy -> copy.listWorkerIds().contains(identity.id()))
+                .toList();
+        catalogLog.setFrequentFetches(!copies.isEmpty());
+        peers.watchCopies(copies);
+    }
+
     private void checkDrained() {
         if (draining && tasks.isEmpty()) {
             drained.complete(null);
@@ -174,6 +186,8 @@ public final class Worker implements AutoCloseable {
             Optional.ofNullable(tasks.get(task)).ifPresent(Task::requestCheckpoint);
         } else if (message instanceof NodeMessage.HoldRequest request) {
             scope.execute(() -> onHoldRequest(request));
+        } else if (message instanceof NodeMessage.PeerHeartbeat(String address)) {
+            scope.execute(() -> peers.onHeartbeat(address));
         } else if (message instanceof NodeMessage.ProfileRequest request) {
             onProfileRequest(request);
         }
@@ -238,7 +252,8 @@ public final class Worker implements AutoCloseable {
     }
 
     private void scheduleHeartbeat() {
-        scope.schedule(NodeEnvironment.computeHeartbeatIntervalMillis(assignedWorkerCount), () -> {
+        scope.schedule(heartbeatIntervalMillis, () -> {
+            peers.sendHeartbeats();
             sendHeartbeat();
             scheduleHeartbeat();
         });
@@ -259,6 +274,7 @@ public final class Worker implements AutoCloseable {
                             catalog.version(),
                             catalogLog.isConnected(),
                             catalogLog.isThrottled(),
+                            peers.hasSilentPeer(heartbeatIntervalMillis),
                             draining,
                             statuses,
                             List.copyOf(failures.values())));

@@ -7,15 +7,9 @@ import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
-import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.plan.table.StreamTable;
-import io.bullpen.sql.SqlText;
-import io.bullpen.sql.Statement;
-import io.bullpen.sql.StatementParser;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,14 +23,8 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
 
     @BeforeEach
     void startTwoDataflows() {
-        var create = (Statement.CreateTable)
-                StatementParser.parseStatement(
-                        SqlText.of(
-                                "CREATE TABLE t (ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND) WITH ('topic' = 't', 'format' = 'json')"));
-        catalog = catalog.apply(List.of(
-                new StreamEntry((StreamTable) create.table(), "id", 1, List.of(), Map.of()),
-                createDataflow(1),
-                createDataflow(2)));
+
+        catalog = catalog.apply(List.of(createStream(), createDataflow(1), createDataflow(2)));
         runHeartbeats(2000);
         preparedIds.clear();
     }

@@ -1,9 +1,14 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Scope;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +28,22 @@ abstract class MembershipFixture {
     static NodeMessage.Heartbeat createHeartbeat(
             String id, long incarnation, boolean draining, List<NodeMessage.GenerationFailure> failures) {
         return new NodeMessage.Heartbeat(
-                new NodeMessage.WorkerIdentity(id, incarnation, id, 1), 0, true, false, draining, List.of(), failures);
+                new NodeMessage.WorkerIdentity(id, incarnation, id, 1),
+                0,
+                true,
+                false,
+                false,
+                draining,
+                List.of(),
+                failures);
+    }
+
+    static StreamEntry createStream() {
+        var create = (Statement.CreateTable)
+                StatementParser.parseStatement(
+                        SqlText.of(
+                                "CREATE TABLE t (ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND) WITH ('topic' = 't', 'format' = 'json')"));
+        return new StreamEntry((StreamTable) create.table(), "id", 1, List.of(), Map.of());
     }
 
     void runHeartbeats(int durationMillis) {

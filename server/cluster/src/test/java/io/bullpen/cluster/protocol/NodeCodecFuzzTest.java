@@ -39,6 +39,7 @@ class NodeCodecFuzzTest {
                         true,
                         false,
                         false,
+                        false,
                         List.of(),
                         List.of(new NodeMessage.GenerationFailure(1, 2, "failed", false, List.of("peer:3")))));
 

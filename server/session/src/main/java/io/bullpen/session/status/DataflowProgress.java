@@ -23,6 +23,8 @@ public final class DataflowProgress {
     private final DataflowEntry dataflow;
     private final List<TaskStatus> tasks;
     private final ClusterStatus status;
+    private final int activeWorkerCount;
+    private final long copyCount;
     private @Nullable List<PartitionStatus> partitions;
     private @Nullable State state;
     private @Nullable List<String> exclusions;
@@ -41,6 +43,8 @@ public final class DataflowProgress {
         this.dataflow = dataflow;
         this.tasks = tasks;
         this.status = status;
+        activeWorkerCount = dataflow.proposeGeneration().listWorkerIds().size();
+        copyCount = status.countCurrentCopies(dataflow);
     }
 
     public static DataflowProgress of(DataflowEntry dataflow, ClusterStatus status) {
@@ -57,6 +61,15 @@ public final class DataflowProgress {
 
     public ClusterStatus status() {
         return status;
+    }
+
+    public int getActiveWorkerCount() {
+        return activeWorkerCount;
+    }
+
+    /** Returns {@link ClusterStatus#countCurrentCopies}. */
+    public long getCopyCount() {
+        return copyCount;
     }
 
     public State getState() {

@@ -127,6 +127,8 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addInteger(
                         "error_rows",
                         row -> row.progress().countErrors(row.entry().query().id()))
+                .addInteger("active_workers", row -> row.progress().getActiveWorkerCount())
+                .addInteger("copies", row -> row.progress().getCopyCount())
                 .build();
     }
 
@@ -136,8 +138,13 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addText("address", WorkerStatus::address)
                 .addText("state", worker -> formatConstant(worker.state()))
                 .addInteger("threads", WorkerStatus::threadCount)
-                .addInteger("tasks", worker -> worker.tasks().size())
+                .addInteger("tasks", worker -> worker.listActiveTasks().size())
                 .addInteger("heartbeat_age_millis", WorkerStatus::heartbeatAgeMillis)
+                .addText("role", worker -> formatConstant(worker.getRole()))
+                .addInteger(
+                        "standby_tasks",
+                        worker ->
+                                worker.tasks().size() - worker.listActiveTasks().size())
                 .build();
     }
 
@@ -165,7 +172,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
     public ResultTable listTasks() {
         record Row(String worker, TaskStatus task, Optional<CheckpointStatus> checkpoint) {}
         List<Row> rows = status.workers().stream()
-                .flatMap(worker -> worker.tasks().stream()
+                .flatMap(worker -> worker.listActiveTasks().stream()
                         .map(task -> new Row(worker.id(), task, Optional.ofNullable(task.lastCheckpoint()))))
                 .toList();
         ResultTableBuilder<Row> builder = new ResultTableBuilder<>(rows)

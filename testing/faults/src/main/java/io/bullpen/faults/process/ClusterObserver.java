@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,7 @@ final class ClusterObserver implements AutoCloseable {
     private static final String OUTPUT_TOPICS = "bullpen\\.(errors|(results|late|rejected)\\..*)";
 
     private final TestCluster cluster;
+    private final int replicaCount;
     private final String sourceTopic;
     private final LogHistory history;
     private final Admin admin;
@@ -55,16 +57,17 @@ final class ClusterObserver implements AutoCloseable {
     /** The lowest ID so far. While the main dataflow restarts, only one that catches up may report tasks. */
     private int mainDataflowId = Integer.MAX_VALUE;
 
-    /** The latest generation of the main dataflow, and the workers that run it. */
-    record Assignment(int generation, Set<String> workerIds) {}
+    /** The latest generation of the main dataflow, the workers that run it, and those that run its standbys. */
+    record Assignment(int generation, Set<String> workerIds, Set<String> standbyIds) {}
 
     @FunctionalInterface
     private interface Attempt<T> {
         Optional<T> run() throws SQLException, ExecutionException, InterruptedException;
     }
 
-    ClusterObserver(TestCluster cluster, String sourceTopic, LogHistory history) {
+    ClusterObserver(TestCluster cluster, int replicaCount, String sourceTopic, LogHistory history) {
         this.cluster = cluster;
+        this.replicaCount = replicaCount;
         this.sourceTopic = sourceTopic;
         this.history = history;
         KafkaClients clients = new KafkaClients(cluster.getBootstrapServers());
@@ -139,11 +142,19 @@ final class ClusterObserver implements AutoCloseable {
         });
     }
 
-    /** Waits until exactly the active workers run one generation. */
+    /** Waits until all workers have joined, and the main dataflow has its standbys or else runs on all that are not excluded. */
     Assignment awaitAssignment() throws IOException, InterruptedException {
-        return awaitValue("every active worker to run a task", () -> {
+        return awaitValue("the workers to run their tasks", () -> {
             Map<String, String> states = new HashMap<>();
-            visitRows("SHOW WORKERS", row -> states.put(row.getString("worker"), row.getString("state")));
+            Set<String> standbyIds = new HashSet<>();
+            visitRows("SHOW WORKERS", row -> {
+                states.put(row.getString("worker"), row.getString("state"));
+                if (row.getInt("standby_tasks") > 0) {
+                    standbyIds.add(row.getString("worker"));
+                }
+            });
+            Map<Integer, Integer> copyCounts = new HashMap<>();
+            visitRows("SHOW QUERIES", row -> copyCounts.put(row.getInt("dataflow"), row.getInt("copies")));
             Map<Integer, Map<String, Integer>> generationsByDataflow = new TreeMap<>();
             visitRows(
                     "SHOW TASKS",
@@ -153,11 +164,13 @@ final class ClusterObserver implements AutoCloseable {
             mainDataflowId = generationsByDataflow.keySet().stream().reduce(mainDataflowId, Math::min);
             return Optional.ofNullable(generationsByDataflow.get(mainDataflowId))
                     .filter(generations -> Set.copyOf(generations.values()).size() == 1)
+                    .filter(_ -> copyCounts.getOrDefault(mainDataflowId, 0) >= replicaCount)
                     .filter(generations -> cluster.listWorkers().stream()
                             .map(TestNode::getId)
-                            .allMatch(
-                                    id -> (generations.containsKey(id) ? "active" : "excluded").equals(states.get(id))))
-                    .map(generations -> new Assignment(Collections.max(generations.values()), generations.keySet()));
+                            .allMatch(id -> (replicaCount > 1 || generations.containsKey(id) ? "active" : "excluded")
+                                    .equals(states.get(id))))
+                    .map(generations ->
+                            new Assignment(Collections.max(generations.values()), generations.keySet(), standbyIds));
         });
     }
 

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -20,13 +19,16 @@ record FaultInjector(
         Repair inject(TestNode node) throws IOException, InterruptedException;
     }
 
-    /** Prefers the workers in {@code busyWorkerIds}, because the failure of an idle one tests little. */
-    Repair injectFault(FaultKind kind, Set<String> busyWorkerIds) throws IOException, InterruptedException {
+    /** Prefers the workers in {@code assignment}, because the failure of an idle one tests little. Without a standby, another worker stands in. */
+    Repair injectFault(FaultKind kind, ClusterObserver.Assignment assignment) throws IOException, InterruptedException {
         List<TestNode> workers = new ArrayList<>(cluster.listWorkers());
         Collections.shuffle(workers, random);
-        workers.sort(Comparator.comparing(node -> !busyWorkerIds.contains(node.getId())));
+        workers.sort(
+                Comparator.comparing((TestNode node) -> !assignment.workerIds().contains(node.getId()))
+                        .thenComparing(node -> assignment.standbyIds().contains(node.getId())));
         TestNode worker = workers.getFirst();
         TestNode peer = workers.get(1);
+        TestNode standby = workers.getLast();
         TestNode broker =
                 cluster.listBrokers().get(random.nextInt(cluster.listBrokers().size()));
         TestNode leader = cluster.findLeader();
@@ -44,6 +46,19 @@ record FaultInjector(
             }
             case SLOW_WORKER -> pauseRepeatedly(worker, 1200, 300);
             case FLAPPING_WORKER -> pauseRepeatedly(worker, 2600, 1400);
+            case KILL_STANDBY -> standby.kill();
+            case PAUSE_STANDBY_THEN_KILL_WORKER -> {
+                Repair resume = standby.pause();
+                Thread.sleep(random.nextInt(500, 1800));
+                resume.run();
+                yield worker.kill();
+            }
+            case KILL_WORKER_THEN_STANDBY -> {
+                Repair restart = worker.kill();
+                // The delay covers the detection, the fencing and the first commit of the takeover.
+                Thread.sleep(random.nextInt(400));
+                yield restart.andThen(standby.kill());
+            }
             case KILL_LEADER -> leader.kill();
             case PAUSE_LEADER -> leader.pause();
             case TERMINATE_LEADER -> leader.terminate();

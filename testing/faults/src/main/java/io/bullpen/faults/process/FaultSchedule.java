@@ -68,7 +68,7 @@ final class FaultSchedule {
     private void runFaultInterval(FaultKind kind) throws IOException, InterruptedException {
         ClusterObserver.Assignment before = observer.awaitAssignment();
         long startMillis = System.currentTimeMillis();
-        Repair repair = injector.injectFault(kind, before.workerIds());
+        Repair repair = injector.injectFault(kind, before);
         Thread.sleep(MIN_FAULT_DURATION);
         if (kind.allowsStatements()) {
             awaitStatement();

@@ -46,6 +46,12 @@ final class FaultTestOptions {
     @Option(names = "--workers", paramLabel = "N", description = "Workers, at least 3.")
     int workerCount = 3;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Copies of the dataflow, each on an equal share of the workers.")
+    int replicaCount = 1;
+
     @Option(names = "--threads", paramLabel = "N", description = "Task threads per worker.")
     int threadCount = 1;
 

@@ -47,7 +47,8 @@ final class RecordedRun {
     private static final double HOT_SHARE = 0.5;
 
     private static final Duration HOT_INTERVAL = Duration.ofSeconds(20);
-    private static final Map<String, String> STREAM_OPTIONS = Map.of("idle-timeout", "3s");
+    /** A single copy uses every thread, including those of added workers. */
+    private static final int MAX_PARALLELISM = 9999;
 
     /** Exceeds the longest window of the workloads, so that every trade reaches every result. */
     private static final Duration FINAL_WATERMARK_LEAD = Duration.ofMinutes(10);
@@ -66,7 +67,8 @@ final class RecordedRun {
         this.cluster = cluster;
         this.sandbox = sandbox;
         Path directory = Installation.getWorkloadDirectory();
-        workload = Workload.readDirectory(directory, options.queryFile, STREAM_OPTIONS, Map.of("start", "latest"));
+        workload = Workload.readDirectory(
+                directory, options.queryFile, buildStreamOptions(options), Map.of("start", "latest"));
         symbols = SymbolMix.resizeNames(SymbolMix.readNames(directory.resolve("symbols.csv")), options.symbolCount);
         destination =
                 Destination.of(workload.stream().topic(), options.partitionCount, Layout.SCATTERED, DataFormat.AVRO);
@@ -80,7 +82,8 @@ final class RecordedRun {
     RunHistory recordHistory(Path historyDirectory) throws IOException, InterruptedException, SQLException {
         LogHistory history = new LogHistory(Files.createDirectories(historyDirectory));
         try (LogService log = new KafkaLogService(cluster.getBootstrapServers(), Map.of());
-                ClusterObserver observer = new ClusterObserver(cluster, destination.topic(), history)) {
+                ClusterObserver observer =
+                        new ClusterObserver(cluster, options.replicaCount, destination.topic(), history)) {
             Generator.createTopic(log, destination, Map.of());
             observer.awaitCondition("a leader", cluster::hasLeader);
             Set<String> queries = createQueries();
@@ -112,6 +115,19 @@ final class RecordedRun {
                     startMillis,
                     end.toEpochMilli());
         }
+    }
+
+    private static Map<String, String> buildStreamOptions(FaultTestOptions options) {
+        int parallelism = options.replicaCount == 1
+                ? MAX_PARALLELISM
+                : options.workerCount / options.replicaCount * options.threadCount;
+        return Map.of(
+                "idle-timeout",
+                "3s",
+                "parallelism",
+                Integer.toString(parallelism),
+                "replicas",
+                Integer.toString(options.replicaCount));
     }
 
     private Set<String> createQueries() throws IOException, SQLException {

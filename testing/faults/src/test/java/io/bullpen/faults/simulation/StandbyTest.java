@@ -54,6 +54,22 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void takesOverBeforeTheTransportFailsASilentLink() {
+        cluster.getNetwork().setLinkTimeoutMillis(600_000);
+        List.of("third", "fourth").forEach(worker -> cluster.startWorker(worker, 2));
+        execute("ALTER TABLE events SET ('parallelism' = '4')");
+        runFeed(10_000);
+        List<Set<String>> copies = listCopies();
+        List<String> active = List.copyOf(copies.getFirst());
+
+        cluster.getNetwork().cutLink(active.getFirst(), active.getLast(), 5000);
+
+        assertThat(measureLongestGapMillis(3000)).isLessThanOrEqualTo(1600);
+        assertThat(listCopies().getFirst()).isEqualTo(copies.get(1));
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void commitsEachLateRecordOnce() {
         appendEvent(0, 10_000);
         runFeed(2000);

@@ -17,14 +17,14 @@ export function openWorkers(_, signal) {
       output_rows: "Results",
       state_bytes: "State, bytes",
     };
-    const rows = workers.map(({ worker, address, state, threads }) => {
+    const rows = workers.map(({ worker, address, state, role, threads }) => {
       const ownTasks = tasks.filter((task) => task.worker === worker);
       const totals = Object.keys(titlesByColumn).map((column) => ownTasks.reduce((sum, task) => sum + task[column], 0));
-      return [worker, address, createStateBadge(state), threads, ownTasks.length, ...totals];
+      return [worker, address, createStateBadge(state), role, threads, ownTasks.length, ...totals];
     });
     updateChildren(
       table,
-      createTable(["Worker", "Address", "State", "Threads", "Tasks", ...Object.values(titlesByColumn)], rows),
+      createTable(["Worker", "Address", "State", "Role", "Threads", "Tasks", ...Object.values(titlesByColumn)], rows),
     );
   }
 

@@ -1,0 +1,114 @@
+package io.bullpen.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.SlotChanges;
+import io.bullpen.catalog.StreamTiming;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Every worker has two threads. */
+class SlotAllocatorTest {
+    private Catalog catalog = Catalog.EMPTY;
+    private List<String> workerIds = List.of("a", "b", "c");
+
+    @Test
+    void keepsAStandbyOffTheWorkersOfTheActiveCopy() {
+        createTable(1, null);
+        assertThat(startDataflow(1, /* primary= */ true)).containsExactly("a");
+        assertThat(addStandby(1)).containsExactly("b");
+        assertThat(addStandby(1)).isEmpty();
+    }
+
+    @Test
+    void runsAsManyOfTheRequestedCopiesAsTheWorkersAllow() {
+        createTable(2, 4);
+        startDataflow(1, /* primary= */ true);
+        assertThat(addStandby(1)).containsExactly("b", "b");
+        assertThat(addStandby(1)).containsExactly("c", "c");
+        assertThat(addStandby(1)).isEmpty();
+    }
+
+    @Test
+    void putsCatchUpDataflowsOnIdleWorkersAndThenBesideAStandby() {
+        createTable(2, null);
+        startDataflow(1, /* primary= */ true);
+        addStandby(1);
+        assertThat(startDataflow(2, /* primary= */ false)).containsExactly("c", "c");
+        assertThat(startDataflow(3, /* primary= */ false)).containsExactly("b", "b");
+    }
+
+    @Test
+    void givesTheThreadsOfAnAutomaticStandbyToAnotherPrimaryDataflow() {
+        workerIds = List.of("a", "b");
+        createTable(2, null);
+        startDataflow(1, /* primary= */ true);
+        addStandby(1);
+        assertThat(createAllocator(1).isReplica(getGeneration(1).standbys().getFirst()))
+                .isTrue();
+
+        assertThat(startDataflow(2, /* primary= */ true)).containsExactly("b", "b");
+
+        assertThat(createAllocator(1).isReplica(getGeneration(1).standbys().getFirst()))
+                .isFalse();
+    }
+
+    @Test
+    void movesOnlyTheNewerOfTwoDataflowsToAnAddedWorker() {
+        workerIds = List.of("b");
+        createTable(2, null);
+        startDataflow(1, /* primary= */ true);
+        startDataflow(2, /* primary= */ true);
+
+        workerIds = List.of("a", "b");
+
+        assertThat(createAllocator(1).isWellPlaced(getGeneration(1))).isTrue();
+        assertThat(createAllocator(2).isWellPlaced(getGeneration(2))).isFalse();
+    }
+
+    private void createTable(int parallelism, Integer replicaCount) {
+        catalog = catalog.apply(List.of(MembershipFixture.createStream()
+                .withTiming(new StreamTiming(Map.of(), null, null, parallelism, replicaCount))));
+    }
+
+    private List<String> startDataflow(int id, boolean primary) {
+        catalog = catalog.apply(List.of(
+                new DataflowEntry(id, List.of("t"), 0, List.of(), primary),
+                new DataflowChange.ProposeGeneration().forDataflow(id)));
+        List<Generation.TaskSlot> slots = createAllocator(id).chooseRestartSlots();
+        var activation = new DataflowChange.ActivateGeneration(
+                toChanges(slots), getGeneration(id).recovery());
+        catalog = catalog.apply(List.of(activation.forDataflow(id)));
+        return slots.stream().map(Generation.TaskSlot::workerId).toList();
+    }
+
+    private List<String> addStandby(int id) {
+        List<Generation.TaskSlot> slots =
+                createAllocator(id).chooseReplicaSlots().orElse(List.of());
+        var addition = new DataflowChange.AddStandby(
+                toChanges(slots), getGeneration(id).recovery().checkpoint());
+        catalog = catalog.apply(List.of(addition.forDataflow(id)));
+        return slots.stream().map(Generation.TaskSlot::workerId).toList();
+    }
+
+    private SlotChanges toChanges(List<Generation.TaskSlot> slots) {
+        return SlotChanges.computeChanges(catalog.listAssignedSlots(), slots);
+    }
+
+    private SlotAllocator createAllocator(int id) {
+        List<Generation.TaskSlot> usable = workerIds.stream()
+                .flatMap(worker -> Stream.of(0, 1).map(thread -> new Generation.TaskSlot(worker, 1, worker, thread)))
+                .toList();
+        return new SlotAllocator(catalog, catalog.dataflows().get(id), usable);
+    }
+
+    private Generation getGeneration(int id) {
+        return catalog.dataflows().get(id).generation();
+    }
+}
