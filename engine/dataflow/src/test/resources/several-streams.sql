@@ -108,3 +108,15 @@ CREATE QUERY mixed_signals AS
   GROUP BY venue, side, window_start, window_end
   UNION ALL SELECT symbol, MIN(price) OVER (PARTITION BY symbol ORDER BY trade_time ROWS 2 PRECEDING) FROM others
   UNION ALL SELECT t.side, q.price FROM trades t ASOF JOIN others q ON t.symbol = q.symbol AND t.trade_time >= q.trade_time;
+
+CREATE QUERY most_active AS
+  WITH counts AS (
+    SELECT symbol, COUNT(*) AS trade_count, window_start AS start_time, window_end AS end_time
+    FROM TABLE(HOP(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND))
+    GROUP BY symbol, window_start, window_end)
+  SELECT c.symbol, m.* FROM counts c JOIN (SELECT MAX(trade_count) AS most, start_time, end_time FROM counts GROUP BY start_time, end_time) m
+  ON c.start_time = m.start_time AND c.end_time = m.end_time AND c.trade_count >= m.most;
+
+CREATE QUERY prevailing_bid AS
+  SELECT t.trade_id, q.trade_id FROM others t ASOF LEFT JOIN trades q
+  ON t.venue = q.venue AND t.trade_time > q.trade_time AND q.side = 'B' AND 100 / q.quantity >= 0;

@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -57,13 +58,13 @@ final class SlicePlanner {
         consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
     }
 
-    static List<PhysicalNode> applySplits(List<PhysicalNode> nodes, List<KeySplit> splits) {
-        List<StreamTable> tables = new PhysicalPlan(nodes).listStreams();
-        SlicePlanner planner = new SlicePlanner(
-                nodes,
-                splits.stream()
-                        .filter(split -> hasOneType(split.column(), tables))
-                        .toList());
+    static List<PhysicalNode> applySplits(List<PhysicalNode> unsplitNodes, List<KeySplit> splits) {
+        List<StreamTable> tables = new PhysicalPlan(unsplitNodes).listStreams();
+        List<KeySplit> keySplits = splits.stream()
+                .filter(split -> hasOneType(split.column(), tables))
+                .toList();
+        List<PhysicalNode> nodes = JoinSplitter.splitJoins(unsplitNodes, keySplits);
+        SlicePlanner planner = new SlicePlanner(nodes, keySplits);
         for (PhysicalNode node : nodes) {
             if (node.operator() instanceof PhysicalOperator.Scan scan) {
                 planner.addSourceNode(node, scan.table());
@@ -142,6 +143,16 @@ final class SlicePlanner {
         List<String> inputIds = new ArrayList<>();
         for (String inputId : node.inputIds()) {
             SlicedRows rows = slicedInputs.get(List.of(node.id(), inputId));
+            if (rows != null
+                    && rows.slicing().joinSide() != Slicing.JoinSide.NONE
+                    && node.operator() instanceof PhysicalOperator.Join join) {
+                Slicing slicing = new Slicing(
+                        (ColumnReference) join.keys().getFirst(),
+                        rows.slicing().keys(),
+                        rows.slicing().taskWeights());
+                addSliced(node, new SlicedRows(slicing, join.placement(), false, false));
+                return;
+            }
             var order = node.operator() instanceof PhysicalOperator.Join join
                     ? new PhysicalOperator.MergeOrder(join.listInputKeys(inputIds.size()), List.of())
                     : null;

@@ -26,7 +26,18 @@ class ExplainTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"sharing", "watchlists", "errors", "strategies", "stacked", "partitioned", "started", "split"})
+            strings = {
+                "sharing",
+                "watchlists",
+                "errors",
+                "strategies",
+                "stacked",
+                "partitioned",
+                "started",
+                "split",
+                "joins",
+                "split-join"
+            })
     void matchesGoldenFile(String name) throws IOException {
         TestCatalog catalog = new TestCatalog(name.equals("partitioned") ? ", 'partitioned-by' = 'symbol'" : "");
         List<StandingQuery> queries = catalog.createQueries(
@@ -35,7 +46,7 @@ class ExplainTest {
         PlanningContext context = new PlanningContext(
                 queries.getFirst().plan().findStream(),
                 queries,
-                name.equals("split") ? SPLIT_SYMBOLS : PlanChoices.NONE,
+                name.startsWith("split") ? SPLIT_SYMBOLS : PlanChoices.NONE,
                 StreamStatistics.ASSUMED);
         String actual = queries.stream()
                 .map(query -> "== " + query.name() + "\n" + Planner.explainQuery(query, context, Map.of()))

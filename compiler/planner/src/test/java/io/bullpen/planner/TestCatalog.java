@@ -39,9 +39,13 @@ final class TestCatalog {
         return QueryTranslator.translateQuery(SqlText.of(sql), tables);
     }
 
-    /** Runs a script of CREATE QUERY statements and returns all queries so far. */
+    /** Runs a script of CREATE TABLE and CREATE QUERY statements and returns all queries so far. */
     List<StandingQuery> createQueries(String script, long startNanos) {
         for (Statement statement : parseScript(script)) {
+            if (statement instanceof Statement.CreateTable table) {
+                tables.add(table.table());
+                continue;
+            }
             Statement.CreateQuery create = (Statement.CreateQuery) statement;
             LogicalPlan plan = translateQuery(create.query().text());
             Partitioning partitioning = Planner.choosePartitioning(

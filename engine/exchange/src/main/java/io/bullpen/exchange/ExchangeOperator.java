@@ -22,6 +22,7 @@ public final class ExchangeOperator implements Operator {
     private final boolean sendsRows;
 
     private final boolean sliced;
+    private final boolean splitsJoin;
     private final ExchangeReceiver receiver;
     private final Map<ColumnReference, ColumnReader> readersByColumn = new HashMap<>();
 
@@ -30,11 +31,16 @@ public final class ExchangeOperator implements Operator {
         this.channel = channel;
         sendsRows = !channel.hasExchanges();
         sliced = plan.slicing() != null;
+        splitsJoin = plan.splitsJoin();
         receiver = channel.addExchange(plan, downstream);
     }
 
     public boolean hasSlices() {
         return sliced;
+    }
+
+    public boolean splitsJoin() {
+        return splitsJoin;
     }
 
     /** Returns true if the current output batch consists of sliced rows. Otherwise it has none. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class ExchangeSender {
     private final StageLink.Outbox outbox;
     private final int taskCount;
     private @Nullable SliceRouter sliceRouter;
+    private @Nullable LastSliceRows lastSliceRows;
     private boolean sendsAllRowsToOwners;
     private int bufferedRowCount;
     /** An entry is a buffered row and its destination, which is the index of a task's lane. */
@@ -61,6 +63,9 @@ final class ExchangeSender {
             sendsAllRowsToOwners = true;
         } else if (sliceRouter == null) {
             sliceRouter = new SliceRouter(slicing, input, taskCount);
+            lastSliceRows = slicing.joinSide() == Slicing.JoinSide.RIGHT
+                    ? new LastSliceRows(Objects.requireNonNull(slicing.column()), input)
+                    : null;
         }
     }
 
@@ -125,6 +130,7 @@ final class ExchangeSender {
         entryCount += rowCount;
         if (sliceRouter != null) {
             redirectSlicedRows(sliceRouter, firstEntry, rowCount);
+            copyLastRows(sliceRouter, firstEntry, keyGroups);
         }
     }
 
@@ -135,7 +141,30 @@ final class ExchangeSender {
                 entryDestinations[entryCount++] = entryDestinations[firstEntry + row] + Lane.OWNER_COPY.toIndex(0);
             }
             entryDestinations[firstEntry + row] = Lane.SLICE.toIndex(task);
+            if (lastSliceRows != null) {
+                lastSliceRows.addRow(row, slices.getKeyIndex(row), task);
+            }
         });
+    }
+
+    /** Implements {@link Slicing.JoinSide#RIGHT}. */
+    private void copyLastRows(SliceRouter slices, int firstEntry, int[] keyGroups) {
+        if (lastSliceRows != null) {
+            lastSliceRows.takeRows(row -> IntStream.concat(
+                            IntStream.rangeClosed(slices.findTask(row, 0), slices.findTask(row, 1)),
+                            IntStream.of(KeyGroups.getOwner(keyGroups[row], taskCount)))
+                    .distinct()
+                    .map(Lane.SLICE::toIndex)
+                    .filter(destination -> destination != entryDestinations[firstEntry + row])
+                    .forEach(destination -> addEntry(row, destination)));
+        }
+    }
+
+    private void addEntry(int row, int destination) {
+        entryRows = IntArrays.grow(entryRows, entryCount + 1);
+        entryDestinations = IntArrays.grow(entryDestinations, entryCount + 1);
+        entryRows[entryCount] = bufferedRowCount + row;
+        entryDestinations[entryCount++] = destination;
     }
 
     /** Fills {@code sortedRows} and {@code destinationEnds} by a stable counting sort. */

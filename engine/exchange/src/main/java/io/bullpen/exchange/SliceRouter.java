@@ -106,11 +106,22 @@ final class SliceRouter {
         double scale = 1 / (((endNanos - startNanos) >>> 1) + 1.0);
         for (int i = 0; i < slicedCount; i++) {
             int row = selectedRows[i];
-            int range = rangesByRow[row];
+
             double fraction = ((times[row] - startNanos) >>> 1) * scale;
-            double position = (rangeStarts[range] + fraction * rangeWidths[range]) * tasksByPosition.length;
-            consumer.acceptRow(row, tasksByPosition[Math.min((int) position, tasksByPosition.length - 1)]);
+            consumer.acceptRow(row, findTask(row, fraction));
         }
+    }
+
+    /** Returns the index of the split key of a sliced {@code row} of the current batch. */
+    int getKeyIndex(int row) {
+        return rangesByRow[row];
+    }
+
+    /** Returns the task that has the key of a sliced {@code row} when {@code fraction} of the step has passed. */
+    int findTask(int row, double fraction) {
+        int range = rangesByRow[row];
+        double position = (rangeStarts[range] + fraction * rangeWidths[range]) * tasksByPosition.length;
+        return tasksByPosition[Math.min((int) position, tasksByPosition.length - 1)];
     }
 
     private int selectSlicedRows(int rowCount) {

@@ -68,6 +68,9 @@ public final class CostModel {
     /** The additional pass that reduces a slice to its tail. */
     private static final double TAIL_NANOS = 20;
 
+    /** The tasks to which each sender copies the last right row of a slice of a join. */
+    private static final double ASSUMED_SLICES_PER_KEY = 16;
+
     private static final long STEP_NANOS = 100_000_000;
 
     private final RowEstimator estimator;
@@ -106,6 +109,12 @@ public final class CostModel {
 
     /** Returns the nanoseconds per event that {@code node} needs for one slice per step of a value of {@code routing}. */
     public double estimateSliceNanos(PhysicalNode node, Routing routing) {
+        if (node.operator() instanceof PhysicalOperator.Join) {
+            return taskCount
+                    * Math.min(taskCount, ASSUMED_SLICES_PER_KEY)
+                    * EXCHANGE_NANOS
+                    / estimator.countEvents(STEP_NANOS);
+        }
         if (!(node.operator() instanceof PhysicalOperator.Over over)) {
             return 0;
         }

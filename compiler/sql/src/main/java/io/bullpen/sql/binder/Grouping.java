@@ -5,6 +5,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -29,7 +30,10 @@ final class Grouping {
     private final Relation input;
     private final ExpressionBinder inputBinder;
     private final Set<ColumnReference> inputColumns;
+    /** The windows of the aggregation, and those that its results describe. They differ if overlapping windows are grouped again. */
     private final WindowColumns window;
+
+    private final WindowColumns resultWindow;
     private final List<NamedExpression> keys = new ArrayList<>();
     private final Map<Expression, Expression> resultsByKey = new HashMap<>();
 
@@ -46,6 +50,7 @@ final class Grouping {
                 ? createWindowColumns(BoundedQuery.WINDOW_OF_STORED_ROWS, SqlType.ofTimestamp(0))
                 : bindWindow(clause, terms);
         WindowColumns ungrouped = input.window();
+        resultWindow = ungrouped == null ? window : bindBounds(ungrouped);
         terms.stream()
                 .filter(term -> ungrouped == null || !ungrouped.isWindowColumn(term))
                 .distinct()
@@ -57,17 +62,34 @@ final class Grouping {
         if (ungrouped == null || terms.stream().noneMatch(ungrouped::identifiesWindow)) {
             throw createUnwindowedError(context, clause);
         }
-        // The results of a tumbling window lie in that same window and no other, so they can be grouped by it again.
-        if (ungrouped.grouped() && ungrouped.window().kind() != Window.Kind.TUMBLE) {
-            throw context.createUnsupportedError(
-                    clause,
-                    "results of overlapping windows cannot be grouped again; apply TUMBLE to their window_time");
-        }
-        WindowColumns grouped =
-                createWindowColumns(ungrouped.window(), ungrouped.end().type());
-        resultsByKey.put(ungrouped.start(), grouped.start());
-        resultsByKey.put(ungrouped.end(), grouped.end());
-        return grouped;
+        Window definition = ungrouped.window();
+        // The results of one window are those in its last slide.
+        return createWindowColumns(
+                ungrouped.grouped()
+                        ? new Window(
+                                Window.Kind.TUMBLE,
+                                definition.slideNanos(),
+                                definition.slideNanos(),
+                                definition.offsetNanos() % definition.slideNanos(),
+                                definition.timeZone())
+                        : definition,
+                ungrouped.end().type());
+    }
+
+    private WindowColumns bindBounds(WindowColumns ungrouped) {
+        ColumnReference start = ungrouped.window().equals(window.window())
+                ? window.start()
+                : calls.computeIfAbsent(
+                                new AggregateCall(
+                                        "",
+                                        AggregateFunction.MIN,
+                                        ungrouped.start(),
+                                        ungrouped.start().type()),
+                                this::nameCall)
+                        .toReference();
+        resultsByKey.put(ungrouped.start(), start);
+        resultsByKey.put(ungrouped.end(), window.end());
+        return new WindowColumns(ungrouped.window(), start, window.end(), true);
     }
 
     private WindowColumns createWindowColumns(Window definition, SqlType boundType) {
@@ -145,6 +167,7 @@ final class Grouping {
             return new Relation(node, NameScope.EMPTY, null, null);
         }
         Expression time = window.buildTime();
-        return new Relation(node, new NameScope(List.of(new NameScope.Field("", "window_time", time))), time, window);
+        return new Relation(
+                node, new NameScope(List.of(new NameScope.Field("", "window_time", time))), time, resultWindow);
     }
 }

@@ -14,7 +14,7 @@ record WindowColumns(Window window, ColumnReference start, ColumnReference end, 
     }
 
     boolean hasConstantSize() {
-        return window.kind() == Window.Kind.TUMBLE || window.kind() == Window.Kind.HOP;
+        return window.timeZone() == null && (window.kind() == Window.Kind.TUMBLE || window.kind() == Window.Kind.HOP);
     }
 
     boolean isWindowColumn(Expression expression) {

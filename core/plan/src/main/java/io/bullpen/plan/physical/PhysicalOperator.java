@@ -70,12 +70,16 @@ public sealed interface PhysicalOperator {
             this(routing, order, null);
         }
 
+        public boolean splitsJoin() {
+            return slicing != null && slicing.joinSide() != Slicing.JoinSide.NONE;
+        }
+
         /**
          * Returns equal values for the exchanges of {@code input} that send each row once for all. Each then only groups the rows
-         * by its own keys. Those with tie breakers assign sequences, so they share nothing.
+         * by its own keys. Those with tie breakers assign sequences, and those that split a join have slices of their own, so they share nothing.
          */
         public Object createChannelKey(Object input) {
-            return order == null || order.tieBreakers().isEmpty()
+            return (order == null || order.tieBreakers().isEmpty()) && !splitsJoin()
                     ? Arrays.asList(input, routing, Slicing.ALL_ROWS.equals(slicing))
                     : List.of(input, this);
         }

@@ -22,13 +22,26 @@ import org.jspecify.annotations.Nullable;
  * @param column the column in which {@code keys} are looked up, or null if every row is sliced
  * @param taskWeights all tasks have the same weight unless this has one for each
  */
-public record Slicing(@Nullable ColumnReference column, List<KeySplit.SplitKey> keys, List<Double> taskWeights) {
+public record Slicing(
+        @Nullable ColumnReference column, List<KeySplit.SplitKey> keys, List<Double> taskWeights, JoinSide joinSide) {
     public static final Slicing ALL_ROWS = new Slicing(null, List.of(), List.of());
 
     /** Each layer adds a slice per task, and a task among few already covers several keys. See journal/hot-keys.md. */
     private static final int TASKS_PER_LAYER = 16;
 
     private static final int MAX_LAYER_COUNT = 4;
+
+    public Slicing(@Nullable ColumnReference column, List<KeySplit.SplitKey> keys, List<Double> taskWeights) {
+        this(column, keys, taskWeights, JoinSide.NONE);
+    }
+
+    /** The input of an ASOF join that the rows are. Both inputs have the same slices. */
+    public enum JoinSide {
+        NONE,
+        LEFT,
+        /** A sender copies its last row of each slice to the key's other slices and to its owner, which need no earlier one. */
+        RIGHT
+    }
 
     /** A part of the interval from 0 to 1. */
     public record Range(double start, double end) {

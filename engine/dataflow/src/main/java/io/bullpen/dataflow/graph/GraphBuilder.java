@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
+import io.bullpen.exchange.Router;
 import io.bullpen.exchange.RowChannel;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -262,8 +263,27 @@ final class GraphBuilder {
                 boundaryStagesByNodeId.put(node.id(), boundaryStages);
                 outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
             }
-        } else if (node.inputIds().size() == 1) {
+        } else if (operator instanceof StatefulNode stateful && node.operator() instanceof PhysicalOperator.Join join) {
+            broadcastSplitKeys(node, join, stateful, input.getStageIndex());
+        } else {
             extendBoundaryStages(node, operator);
+        }
+    }
+
+    private void broadcastSplitKeys(
+            PhysicalNode node, PhysicalOperator.Join join, StatefulNode operator, int stageIndex) {
+        ExchangeOperator exchange = Objects.requireNonNull(
+                        pathsByNodeId.get(node.inputIds().getLast()))
+                .lastExchange();
+        if (exchange != null && exchange.splitsJoin()) {
+            var broadcast = new SplitKeyBroadcast(
+                    operator,
+                    exchange.createSlicedKeyFilter(join.listInputKeys(1)),
+                    Router.createKeyFilter(join.placement(), join.keys(), taskIndex, taskCount),
+                    stages.getLink(stageIndex - 1),
+                    taskCount);
+            stages.getStage(stageIndex - 1).addFinishAction(broadcast::sendState);
+            stages.getStage(stageIndex).addFinishAction(operator::finishSlices);
         }
     }
 

@@ -76,13 +76,16 @@ final class DuckDbOracle implements AutoCloseable {
         statement.execute(SETUP);
         List<List<Object>> events = new ArrayList<>();
         for (EventRow row : scenario.getRows()) {
-            events.add(appendElements(Arrays.asList(row.values()), row.timeNanos(), (long) events.size()));
+            long sequence = 2L * events.size() + workload.getStreamIndex(row.offset());
+            events.add(appendElements(Arrays.asList(row.values()), row.timeNanos(), sequence));
         }
         loadTable("all_events", appendColumns(workload.stream(), "time_nanos", "seq"), events);
         statement.execute(WINDOW_BOUNDS);
         statement.execute("""
-                CREATE VIEW events AS FROM all_events
-                WHERE getvariable('start_nanos') <= time_nanos AND time_nanos < getvariable('end_nanos')
+                CREATE VIEW visible AS FROM all_events
+                WHERE getvariable('start_nanos') <= time_nanos AND time_nanos < getvariable('end_nanos');
+                CREATE VIEW events AS FROM visible WHERE seq % 2 = 0;
+                CREATE VIEW others AS FROM visible WHERE seq % 2 = 1;
                 """);
 
         List<List<Object>> labels = new ArrayList<>();

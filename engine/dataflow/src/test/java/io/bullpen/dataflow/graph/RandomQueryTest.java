@@ -87,8 +87,9 @@ class RandomQueryTest {
                 List.of(generator.getStream()),
                 generator.getReference(),
                 textsByName,
-                generator.generateRows(rowCount),
+                generator.generateRows(rowCount * 3 / 2),
                 generator::generateReferenceRows);
-        return seed % 3 == 2 ? workload.withPartitioning(0) : workload;
+        return (seed % 3 == 2 ? workload.withPartitioning(0) : workload)
+                .withSecondStream(new Random(Hashing.mixWord(seed)));
     }
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Tables, queries and boxed stream rows. {@code referenceVersions} yields a new version of the reference table per call.
- * The {@code streams} have equal columns, and get the rows in turn.
+ * The {@code streams} have equal columns, and a second one gets every third row.
  */
 record Workload(
         List<StreamTable> streams,
@@ -28,7 +28,7 @@ record Workload(
     }
 
     int getStreamIndex(long offset) {
-        return (int) (offset % streams.size());
+        return offset % 3 == 2 ? streams.size() - 1 : 0;
     }
 
     List<Table> listTables() {
