@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import java.util.List;
@@ -20,10 +21,7 @@ public record DataflowInput(int index, String table) {
 
     /** Returns the inputs of the dataflows that can run {@code plan}. */
     public static List<DataflowInput> listInputs(LogicalPlan plan) {
-        return listInputs(plan.listNodes(LogicalNode.Scan.class).stream()
-                .map(scan -> scan.table().name())
-                .distinct()
-                .sorted()
+        return listInputs(plan.getStreams().stream().map(StreamTable::name)
                 .toList());
     }
 

@@ -1,5 +1,9 @@
 package io.bullpen.reference;
 
+import java.util.ArrayList;
+import java.util.Map;
+import io.bullpen.reference.source.MergedScan;
+import java.util.TreeMap;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -34,19 +38,17 @@ public final class ExpectedRows {
 
     static void printRows(
             RecordStore store, Supplier<Catalog> catalogReader, String queryName, Consumer<String> printer) {
-        StreamTable table =
-                findQuery(catalogReader.get(), queryName).query().plan().findStream();
-        List<OffsetRange> ranges = store.listOffsets(table.topic());
+        Map<String, List<OffsetRange>> rangesByTable = new TreeMap<>();
+findQuery(catalogReader.get(), queryName).query().plan().getStreams().forEach(table -> rangesByTable.put(table.name(), store.listOffsets(table.topic())));
         Catalog catalog = catalogReader.get();
         QueryEntry entry = findQuery(catalog, queryName);
         QueryTree tree = new QueryTree(
                 List.of(ReferenceQuery.of(entry, null)), catalog.references(), Parallelism.CALLING_THREAD);
-        try (OrderedScan scan = new OrderedScan(
-                store,
-                SourceSnapshot.of(catalog, table.name(), ranges),
-                SourceSelector.ALL_ROWS,
+        List<SourceSnapshot> sources = new ArrayList<>();
+rangesByTable.forEach((table, ranges) -> sources.add(SourceSnapshot.of(catalog, table, ranges)));
+try (MergedScan scan = new MergedScan(store, sources, _ -> SourceSelector.ALL_ROWS,
                 Parallelism.ALL_CORES)) {
-            for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+            for (MergedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
                 for (EventRow row : tree.processRows(batch.rows(), batch.watermarkNanos())
                         .getFirst()
                         .rows()) {

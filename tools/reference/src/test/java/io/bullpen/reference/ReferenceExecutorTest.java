@@ -113,7 +113,7 @@ class ReferenceExecutorTest {
                         values.get(index).toArray()))
                 .toList();
         Map<Long, List<EventRow>> batchesByWatermark =
-                InputSelection.createSelector(queries, executor.references()).selectRows(rows).stream()
+                InputSelection.createSelector(executor.plan().findStream().name(), queries, executor.references()).selectRows(rows).stream()
                         .collect(Collectors.groupingBy(row -> row.timeNanos() + 1, TreeMap::new, Collectors.toList()));
         batchesByWatermark.put(Long.MAX_VALUE, List.of());
         QueryTree tree = new QueryTree(queries, executor.references(), Parallelism.ALL_CORES);

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.host;
 
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -25,7 +26,7 @@ public final class PlanCache {
     private final LinkedHashMap<PlanInputs, PhysicalPlan> plans = new LinkedHashMap<>();
     private final LinkedHashMap<ReferenceEntry, ReferenceRows> versions = new LinkedHashMap<>();
 
-    private record PlanInputs(StreamTable table, List<StandingQuery> queries, PlanChoices choices) {}
+    private record PlanInputs(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {}
 
     /**
      * Builds and discards the current graph of each dataflow. That takes a new process about a second, mostly to load and
@@ -44,10 +45,10 @@ public final class PlanCache {
 
     public synchronized PhysicalPlan getPlan(
             Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries, long timeNanos) {
-        StreamTable table = catalog.getStream(dataflow.table()).table();
+        List<StreamTable> tables = catalog.listStreams(dataflow).stream().map(StreamEntry::table).toList();
         PlanChoices choices = catalog.getPlan(dataflow.id()).getChoices(timeNanos);
         return computeIfAbsent(
-                plans, new PlanInputs(table, queries, choices), _ -> Planner.buildPlan(table, queries, choices));
+                plans, new PlanInputs(tables, queries, choices), _ -> Planner.buildPlan(tables, queries, choices));
     }
 
     /** Returns the versions, at {@code timeNanos}, of the reference tables that {@code queries} join. */

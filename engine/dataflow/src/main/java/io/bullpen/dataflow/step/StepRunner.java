@@ -197,7 +197,7 @@ public final class StepRunner {
         TaskGraph.StageOutput output;
         if (stage == 0) {
             output = currentGraph.runSourceStage(
-                    step.getInterval(), readers.releaseRows(step.getInterval()).getFirst());
+                    step.getInterval(), readers.releaseRows(step.getInterval()));
             step.setReplayPoints(readers.advanceReplayPoints(step.getInterval().end()));
         } else {
             output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());

@@ -69,7 +69,7 @@ public final class PlanAdapter {
             return current;
         }
         int taskCount = generation.tasks().size();
-        StreamEntry stream = catalog.getStream(dataflow.table());
+        StreamEntry stream = control.getStatistics().findBusiestStream(catalog, dataflow);
         return samples.findRecentRows(dataflow.id(), stream.table())
                 .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, taskCount))
                 .flatMap(rows -> costCache

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.adaptation;
 
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -68,7 +69,7 @@ final class PlanCostCache {
             entry.latestRefreshMillis = Long.MAX_VALUE;
             term.whenDone(
                     CompletableFuture.supplyAsync(
-                            () -> estimateCosts(catalog, dataflow.table(), queries), planningThread),
+                            () -> estimateCosts(catalog, dataflow, queries), planningThread),
                     estimate -> {
                         entry.costs = estimate.costs();
                         scheduleRefresh(entry, estimate.sampled() ? MAX_AGE_MILLIS : MAX_AGE_WITHOUT_SAMPLE_MILLIS);
@@ -87,9 +88,10 @@ final class PlanCostCache {
         entry.latestRefreshMillis = term.getElapsedMillis() + maxAgeMillis;
     }
 
-    private Estimate estimateCosts(Catalog catalog, String table, List<StandingQuery> queries) {
-        StreamStatistics statistics = control.getStatistics().analyzeStream(catalog, table, control.getStatus());
-        var context = new PlanningContext(catalog.getStream(table).table(), queries, PlanChoices.NONE, statistics);
+    private Estimate estimateCosts(Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries) {
+StreamTable table = control.getStatistics().findBusiestStream(catalog, dataflow).table();
+        StreamStatistics statistics = control.getStatistics().analyzeStream(catalog, table.name(), control.getStatus());
+        var context = new PlanningContext(table, queries, PlanChoices.NONE, statistics);
         return new Estimate(PlanCosts.estimateCosts(context), statistics.sampledRowCount() > 0);
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.adaptation;
 
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -60,8 +61,9 @@ public final class StrategyAdapter {
     }
 
     private Optional<PlanChoices> reviseChoices(Catalog catalog, DataflowEntry dataflow) {
-        StreamStatistics statistics =
-                control.getStatistics().analyzeStream(catalog, dataflow.table(), control.getStatus());
+        StreamTable table = control.getStatistics().findBusiestStream(catalog, dataflow).table();
+StreamStatistics statistics =
+                control.getStatistics().analyzeStream(catalog, table.name(), control.getStatus());
         if (statistics.sampledRowCount() == 0) {
             return Optional.empty();
         }
@@ -73,7 +75,7 @@ public final class StrategyAdapter {
                 .map(entry -> entry.query().id())
                 .collect(Collectors.toSet());
         PlanningContext context = new PlanningContext(
-                catalog.getStream(dataflow.table()).table(),
+                table,
                 entries.stream().map(QueryEntry::query).toList(),
                 catalog.getPlan(dataflow.id()).getLatest().choices(),
                 statistics);

@@ -1,5 +1,8 @@
 package io.bullpen.cluster.control;
 
+import java.util.Collections;
+import java.util.Comparator;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
@@ -34,7 +37,12 @@ public final class StatisticsStore {
                 .filter(sample -> sample.table().equals(stream.table()));
     }
 
-    /** Returns the statistics of {@code table} for the workers of {@code status}, or assumptions if it has no sample. */
+    /** Returns the stream of {@code dataflow} with the highest rate, whose statistics decide the plan. */
+public StreamEntry findBusiestStream(Catalog catalog, DataflowEntry dataflow) {
+return Collections.max(catalog.listStreams(dataflow), Comparator.comparingDouble(stream -> findSample(stream, Long.MIN_VALUE).map(StreamSample::estimateRowsPerSecond).orElse(0.0)));
+}
+
+/** Returns the statistics of {@code table} for the workers of {@code status}, or assumptions if it has no sample. */
     public synchronized StreamStatistics analyzeStream(Catalog catalog, String table, ClusterStatus status) {
         int threadCount = status.workers().stream()
                 .filter(worker -> worker.state() == ClusterStatus.State.ACTIVE)

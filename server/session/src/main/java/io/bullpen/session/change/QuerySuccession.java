@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>the operators of the last writer, if they hold all of it and are still in the plan;
  *   <li>the state that the last writer saved at its suspension, if that holds all of it;
- *   <li>the rows up to the next window boundary, if it has no frames and the last writer is running;
+ *   <li>the rows up to the next window boundary, if it has no frames, joins no streams, and the last writer is running;
  *   <li>a replay of the source, during which a running writer keeps the output.
  * </ol>
  */
@@ -77,8 +78,7 @@ final class QuerySuccession {
                 : writer.query().strategy();
         Optional<Partitioning> reusable = StateReuse.findPartitioning(writer.query(), draft.plan(), strategy);
         if (reusable.isEmpty()) {
-            return writer.hasRecordedEnd()
-                            || !draft.plan().getTimeRequirements().frames().isEmpty()
+            return writer.hasRecordedEnd() || !draft.plan().getTimeRequirements().frames().isEmpty() || !draft.plan().listNodes(LogicalNode.StreamJoin.class).isEmpty()
                     ? rebuildState()
                     : switchAtBoundary();
         }

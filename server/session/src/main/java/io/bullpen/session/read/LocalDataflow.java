@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -30,11 +31,11 @@ public final class LocalDataflow {
     public LocalDataflow(LogicalPlan plan, long startNanos, Map<String, ReferenceRows> referenceRows) {
         StandingQuery query = new StandingQuery(
                 0, "preview", plan, startNanos, Planner.chooseStrategy(plan, null, List.of()), OUTPUT_FORMAT, 1);
-        graph = OperatorGraph.create(Planner.buildPlan(plan.findStream(), List.of(query)), referenceRows, 0, 1);
+        graph = OperatorGraph.create(Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE), referenceRows, 0, 1);
     }
 
     /** Runs every stage for {@code step}, and returns its results and errors. */
-    public List<TaskGraph.OutputChunk> runStep(Step step, TaskGraph.SourceRows rows) {
+    public List<TaskGraph.OutputChunk> runStep(Step step, List<? extends TaskGraph.SourceRows> rows) {
         TaskGraph.StageOutput output = graph.runSourceStage(step, rows);
         List<TaskGraph.OutputChunk> chunks = new ArrayList<>(output.takeChunks());
         for (int stage = 1; stage < graph.getStageCount(); stage++) {

@@ -87,7 +87,7 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
         vectors.add(Vector.of(
                 SqlType.BIGINT, LongStream.range(0, rows.size()).boxed().toList()));
         Step step = new Step(Position.atTime(timeNanos), Position.atTime(endNanos), false);
-        dataflow.runStep(step, new SingleBatch(vectors, rows.size())).forEach(output::addChunk);
+        dataflow.runStep(step, List.of(new SingleBatch(vectors, rows.size()))).forEach(output::addChunk);
         timeNanos = endNanos;
         if (dataflow.getRetainedBytes() > (long) QueryPreview.MAX_MEBIBYTES << 20) {
             throw new QueryException(

@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Finds the offsets from which a stream covers its most recent event times, by doubling the distance from its end. */
+/** Finds the offsets from which a stream covers the most recent event times of a query, by doubling the distance from its end. */
 final class PreviewRange {
     /** Several records are probed, because a single one may be late or invalid. */
     private static final int PROBE_RECORDS = 32;
@@ -24,7 +24,8 @@ final class PreviewRange {
     private final long[] probedNanos;
 
     private long newestNanos = NO_TIME;
-    private boolean complete;
+    private long maxEndNanos;
+private boolean complete;
 
     private PreviewRange(PreviewInput input) {
         this.input = input;
@@ -34,26 +35,20 @@ final class PreviewRange {
         this.probedNanos = new long[ranges.size()];
     }
 
-    static PreviewRange findRange(PreviewInput input, long spanNanos, long maxRecordCount) throws InterruptedException {
-        PreviewRange range = new PreviewRange(input);
-        List<Integer> pending =
-                IntStream.range(0, input.topic().offsets().size()).boxed().toList();
-        range.probePartitions(pending, PROBE_RECORDS);
-        for (long distance = MIN_PARTITION_RECORDS;
-                !pending.isEmpty() && range.countRecords() <= maxRecordCount / 2;
-                distance *= 2) {
-            range.probePartitions(pending, distance);
-            pending = pending.stream()
-                    .filter(partition -> !range.coversSpan(partition, spanNanos))
-                    .toList();
-        }
-        range.complete = pending.isEmpty();
-        return range;
-    }
+    /** The span ends at the newest row of the stream that is furthest behind, because it has rows of all streams. */
+static List<PreviewRange> findRanges(List<PreviewInput> inputs, long spanNanos, long maxRecordCount) throws InterruptedException {
+List<PreviewRange> ranges = inputs.stream().map(PreviewRange::new).toList();
+for (PreviewRange range : ranges) { range.probePartitions(range.listPartitions(), PROBE_RECORDS); }
+for (PreviewRange range : ranges) {
+range.maxEndNanos = ranges.stream().filter(other -> !other.equals(range) && other.newestNanos != NO_TIME).mapToLong(other -> other.newestNanos).reduce(Long.MAX_VALUE, Math::min);
+range.extendRanges(spanNanos, maxRecordCount / ranges.size());
+}
+return ranges;
+}
 
-    List<OffsetRange> getOffsets() {
-        return ranges;
-    }
+PreviewSource openSource(long startNanos) { return new PreviewSource(input, ranges, startNanos); }
+
+    
 
     long countRecords() {
         return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
@@ -73,7 +68,18 @@ final class PreviewRange {
                 .orElse(Long.MIN_VALUE);
     }
 
-    private boolean isWholePartition(int partition) {
+    private List<Integer> listPartitions() { return IntStream.range(0, ranges.size()).boxed().toList(); }
+
+private void extendRanges(long spanNanos, long maxRecordCount) throws InterruptedException {
+List<Integer> pending = listPartitions();
+for (long distance = MIN_PARTITION_RECORDS; !pending.isEmpty() && countRecords() <= maxRecordCount / 2; distance *= 2) {
+probePartitions(pending, distance);
+pending = pending.stream().filter(partition -> !coversSpan(partition, spanNanos)).toList();
+}
+complete = pending.isEmpty();
+}
+
+private boolean isWholePartition(int partition) {
         return ranges.get(partition).equals(topic.offsets().get(partition));
     }
 
@@ -81,7 +87,7 @@ final class PreviewRange {
     private boolean coversSpan(int partition, long spanNanos) {
         return isWholePartition(partition)
                 || (probedNanos[partition] != NO_TIME
-                        && newestNanos - probedNanos[partition] > spanNanos + table.latenessNanos());
+                        && Math.min(newestNanos, maxEndNanos) - probedNanos[partition] > spanNanos + table.latenessNanos());
     }
 
     private void probePartitions(List<Integer> partitions, long distance) throws InterruptedException {

@@ -23,20 +23,20 @@ final class PreviewSteps {
 
     PreviewSteps(LogicalPlan plan, long startNanos) {
         this.startNanos = startNanos;
-        windowSpanNanos = sumWindowSizes(plan);
+        windowSpanNanos = computeSpanNanos(plan);
         maxStepNanos = listAggregates(plan)
                 .mapToLong(aggregate -> aggregate.window().slideNanos())
                 .min()
                 .orElse(MAX_SPAN_NANOS);
     }
 
-    /** Returns the longest time between a row and the end of a window that depends on it. */
-    static long sumWindowSizes(LogicalPlan plan) {
+    /** Returns the longest time between a row and the result that a window or a join holds it for. */
+    static long computeSpanNanos(LogicalPlan plan) {
         return Math.min(
                 MAX_SPAN_NANOS,
                 listAggregates(plan)
                         .mapToLong(aggregate -> aggregate.window().sizeNanos())
-                        .sum());
+                        .sum() + plan.root().getDelayNanos());
     }
 
     /**

@@ -1,5 +1,8 @@
 package io.bullpen.session.read;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.Comparator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -15,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results of a streaming query over the recent records of its stream. It runs a step only when the client needs
+ * The results of a streaming query over the recent records of its streams. It runs a step only when the client needs
  * more rows, and retains only operator state, the rows above the watermark and the output of one step.
  */
 public final class QueryPreview implements ResultCursor<List<@Nullable Object>> {
@@ -23,7 +26,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     public static final long MAX_RECORD_COUNT = 1 << 24;
     private static final long MIN_SPAN_NANOS = 1_000_000_000;
 
-    private final PreviewSource source;
+    private final List<PreviewSource> sources;
     private final LocalDataflow dataflow;
     private final PreviewSteps steps;
     private final Consumer<String> notices;
@@ -39,31 +42,29 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
             long nowNanos,
             Consumer<String> notices)
             throws InterruptedException {
-        StreamTable table = plan.findStream();
-        PreviewInput input = new PreviewInput(Topic.describeTopic(log, table.topic()), table, catalog, nowNanos);
+        List<PreviewInput> inputs = new ArrayList<>();
+for (StreamTable table : plan.getStreams()) { inputs.add(new PreviewInput(Topic.describeTopic(log, table.topic()), table, catalog, nowNanos)); }
         // Twice the window size contains a whole window, however the windows are aligned.
-        PreviewRange range = PreviewRange.findRange(
-                input, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.sumWindowSizes(plan)), maxRecordCount);
-        long startNanos = range.computeStartNanos();
-        notices.accept(describeRange(table, range));
+        List<PreviewRange> ranges = PreviewRange.findRanges(inputs, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)), maxRecordCount);
+        long startNanos = ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
+notices.accept(describeRanges(plan, ranges, startNanos));
         this.notices = notices;
         steps = new PreviewSteps(plan, startNanos);
         dataflow = new LocalDataflow(plan, startNanos, catalog);
         output = new LocalOutput(plan.columns(), this::reportError);
-        source = new PreviewSource(input, range.getOffsets(), startNanos);
+        sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
     }
 
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
         while (output.isEmpty()) {
-            Optional<Step> step = steps.takeStep(source.getRows().getMinTimeNanos(), source.computeWatermark());
-            if (step.isPresent()) {
-                source.getRows().beginStep(step.get());
-                dataflow.runStep(step.get(), source.getRows()).forEach(output::addChunk);
-            } else if (source.isFinished()) {
-                break;
-            } else {
-                source.fetchRows();
+            List<PendingRows> rows = sources.stream().map(PreviewSource::getRows).toList();
+Optional<PreviewSource> slowest = sources.stream().filter(source -> !source.isFinished()).min(Comparator.comparingLong(PreviewSource::computeWatermark));
+Optional<Step> step = steps.takeStep(rows.stream().mapToLong(PendingRows::getMinTimeNanos).min().orElseThrow(), slowest.map(PreviewSource::computeWatermark).orElse(Long.MAX_VALUE));
+if (step.isPresent()) {
+rows.forEach(pending -> pending.beginStep(step.get()));
+dataflow.runStep(step.get(), rows).forEach(output::addChunk);
+} else if (slowest.isEmpty()) { break; } else { slowest.get().fetchRows();
             }
             checkLimits();
         }
@@ -72,7 +73,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
 
     @Override
     public void close() {
-        source.close();
+        sources.forEach(PreviewSource::close);
     }
 
     private void reportError(ErrorRecord record) {
@@ -86,7 +87,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
-        if (dataflow.getRetainedBytes() + source.getRows().getByteCount() > (long) MAX_MEBIBYTES << 20) {
+        if (dataflow.getRetainedBytes() + sources.stream().mapToLong(source -> source.getRows().getByteCount()).sum() > (long) MAX_MEBIBYTES << 20) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the preview needs more than %d MiB; add a filter, shorten its frames, or use CREATE QUERY"
@@ -94,15 +95,13 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         }
     }
 
-    private static String describeRange(StreamTable table, PreviewRange range) {
-        long startNanos = range.computeStartNanos();
+    private static String describeRanges(LogicalPlan plan, List<PreviewRange> ranges, long startNanos) {
         String description = "the preview reads \"%s\" from %s to its newest record"
                 .formatted(
-                        table.name(),
-                        startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos));
-        return range.isComplete()
+                        plan.getStreams().stream().map(StreamTable::name).collect(Collectors.joining("\" and \"")), startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos));
+        return ranges.stream().allMatch(PreviewRange::isComplete)
                 ? description
                 : "%s; it is limited to %d records and omits windows that begin earlier, so use CREATE QUERY for those"
-                        .formatted(description, range.countRecords());
+                        .formatted(description, ranges.stream().mapToLong(PreviewRange::countRecords).sum());
     }
 }

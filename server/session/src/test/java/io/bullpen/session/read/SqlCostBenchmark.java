@@ -162,7 +162,7 @@ public final class SqlCostBenchmark {
             LocalDataflow dataflow = new LocalDataflow(plan, Long.MIN_VALUE, referenceRows);
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             for (int batch = 0; batch < batchCount; batch++) {
-                if (dataflow.runStep(trades.prepareBatch(batch), trades).stream()
+                if (dataflow.runStep(trades.prepareBatch(batch), List.of(trades)).stream()
                         .anyMatch(chunk -> chunk.output() == StandingQuery.ERROR_OUTPUT)) {
                     throw new IllegalStateException("an evaluation error removed rows of " + plan);
                 }

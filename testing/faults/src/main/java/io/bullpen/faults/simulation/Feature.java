@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
@@ -27,7 +29,9 @@ public enum Feature {
     RESUMPTION_AFTER_FAILURE,
     TAKEOVER,
     RESCALING_TAKEOVER,
-    TRUNCATED_CATALOG;
+    TRUNCATED_CATALOG,
+MERGE_OF_SEVERAL_STREAMS,
+SIDE_OUTPUT_PASS;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
         return switch (this) {
@@ -84,15 +88,16 @@ public enum Feature {
                 streamTakeovers(catalog)
                         .anyMatch(proposed -> proposed.tasks().size()
                                 != proposed.standbys().getFirst().tasks().size());
-            case EXPIRED_SOURCE ->
-                catalog.dataflows().values().stream()
+            case EXPIRED_SOURCE -> catalog.listDataflows(SimulatedFeed.TOPIC).stream()
                         .flatMap(dataflow ->
-                                dataflow.proposeGeneration().recovery().checkpoint().replayPoints().stream())
+                                dataflow.getInput(SimulatedFeed.TOPIC).selectPoints(dataflow.proposeGeneration().recovery().checkpoint().replayPoints()).stream())
                         .anyMatch(point -> point.offset()
                                 < log.listOffsets(SimulatedFeed.TOPIC)
                                         .get(point.partition())
                                         .start());
-            case TRUNCATED_CATALOG ->
+            case MERGE_OF_SEVERAL_STREAMS -> catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.listTables().size() > 1 && !dataflow.merges().stream().allMatch(Merge::isPending));
+case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
+case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
                                 .getFirst()
                                 .start()

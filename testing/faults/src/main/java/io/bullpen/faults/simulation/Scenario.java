@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -29,18 +31,22 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
-/** One seeded run: a random cluster, feed, statements and faults, followed by a check of everything committed. */
+/**
+ * One seeded run: a random cluster, feed, statements and faults, followed by a check of everything committed. A negative
+ * seed has three streams, and queries on any set of them.
+ */
 public final class Scenario {
     private static final int DURATION_MILLIS = 20_000;
     private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
-    private static final int RETENTION_MILLIS = 40_000;
+    private static final int MAX_STREAM_PAUSE_MILLIS = 12_000;
+private static final int RETENTION_MILLIS = 40_000;
     private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
 
     private final Simulator simulator;
     private final RandomGenerator random;
     private final SimulatedCluster cluster;
-    private final SimulatedFeed feed;
+    private final List<SimulatedFeed> feeds;
     private final SimulatedClient client;
     private final ResultTopicFaults topicFaults;
     private final StandbyFaults standbyFaults;
@@ -50,7 +56,7 @@ public final class Scenario {
     private final boolean hasSpareWorkers;
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
-    private final Set<ArrivalBound> arrivalBounds = new LinkedHashSet<>();
+    private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
 
     /**
      * What successful runs did. Equal seeds give equal summaries.
@@ -81,7 +87,7 @@ public final class Scenario {
         simulator = new Simulator(seed);
         random = simulator.getRandom();
         beginsWithStall = random.nextInt(8) == 0;
-        hasSpareWorkers = seed % 2 == 1;
+        hasSpareWorkers = seed % 2 != 0;
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
                 500 * Math.floorMod(seed, 5),
@@ -96,8 +102,9 @@ public final class Scenario {
                 random.nextInt(2, 6),
                 spillDirectory);
         cluster = new SimulatedCluster(simulator, settings);
-        feed = new SimulatedFeed(simulator, cluster.getLog());
-        client = new SimulatedClient(simulator, cluster, seed);
+        List<String> topics = seed < 0 ? SimulatedFeed.TOPICS : List.of(SimulatedFeed.TOPIC);
+feeds = topics.stream().map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic)).toList();
+        client = new SimulatedClient(simulator, cluster, topics, seed);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
         standbyFaults = new StandbyFaults(simulator, cluster, client);
         maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);
@@ -119,18 +126,19 @@ public final class Scenario {
         for (int index = random.nextInt(1, 5); index > 0; index--) {
             cluster.startWorker("worker-" + index, random.nextInt(1, 3));
         }
-        feed.scheduleRecords(random.nextInt(40), 1000);
+        feeds.forEach(feed -> feed.scheduleRecords(random.nextInt(40), 1000));
         simulator.runFor(2000);
         client.createSchema();
         if (beginsWithStall) {
-            new LongStall(simulator, cluster, feed).runStall();
+            new LongStall(simulator, cluster, drawFeed()).runStall();
         }
 
         if (hasSpareWorkers) {
             standbyFaults.addSpareWorkers();
             scheduleRandomly(random.nextInt(2, 7), standbyFaults::injectFault);
         }
-        feed.scheduleRecords(300, DURATION_MILLIS);
+        feeds.forEach(feed -> feed.scheduleRecords(300, DURATION_MILLIS));
+scheduleRandomly(feeds.size() - 1, () -> drawFeed().pauseAllPartitions(random.nextInt(MAX_STREAM_PAUSE_MILLIS)));
         int faultCount = random.nextInt(hasSpareWorkers ? 5 : 12);
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
         scheduleRandomly(random.nextInt(5), client::changePlans);
@@ -171,16 +179,14 @@ public final class Scenario {
     private void expireWaitingRecords() {
         if (beginsWithStall) {
             // A query can still be catching up on that backlog, which is archived only if the retention is known.
-            cluster.getLog().declareRetention(SimulatedFeed.TOPIC, RETENTION_MILLIS);
+            feeds.forEach(feed -> cluster.getLog().declareRetention(feed.getTopic(), RETENTION_MILLIS));
         }
         if (random.nextBoolean()) {
-            feed.pausePartition(DURATION_MILLIS);
-            feed.scheduleRecords(100, DURATION_MILLIS);
+            drawFeed().pausePartition(DURATION_MILLIS); drawFeed().scheduleRecords(100, DURATION_MILLIS);
         }
         runFaults(random.nextInt(3));
         simulator.runFor(RETENTION_MILLIS);
-        cluster.getLog().expireRecords(SimulatedFeed.TOPIC);
-        feed.scheduleRecords(50, DURATION_MILLIS);
+        for (SimulatedFeed feed : feeds) { cluster.getLog().expireRecords(feed.getTopic()); feed.scheduleRecords(50, DURATION_MILLIS); }
         cluster.getProcess(cluster.listNodes().getLast()).kill();
         runFaults(random.nextInt(3));
     }
@@ -197,13 +203,15 @@ public final class Scenario {
     private void inspectCatalog(Catalog catalog) {
         topicFaults.checkFailureCauses(catalog);
         standbyFaults.onCatalog(catalog);
-        catalog.streams().values().forEach(stream -> arrivalBounds.addAll(stream.arrivalBounds()));
+        catalog.streams().forEach((table, stream) -> boundsByTable.computeIfAbsent(table, _ -> new LinkedHashSet<>()).addAll(stream.arrivalBounds()));
         Arrays.stream(Feature.values())
                 .filter(feature -> feature.occursIn(catalog, cluster.getLog()))
                 .forEach(feature -> reachedFeatures.put(feature, 1L));
     }
 
-    private void scheduleRandomly(int count, Runnable action) {
+    private SimulatedFeed drawFeed() { return feeds.get(feeds.size() == 1 ? 0 : random.nextInt(feeds.size())); }
+
+private void scheduleRandomly(int count, Runnable action) {
         for (int index = 0; index < count; index++) {
             simulator.schedule(random.nextInt(DURATION_MILLIS), action);
         }
@@ -235,8 +243,8 @@ public final class Scenario {
             }
             case 8 -> log.setFailureProbability(0.02);
             case 9 -> log.setMaxMarkerDelayMillis(3000);
-            case 10 -> feed.pausePartition(durationMillis);
-            case 11 -> feed.addPartition();
+            case 10 -> drawFeed().pausePartition(durationMillis);
+            case 11 -> drawFeed().addPartition();
             case 12 -> {
                 // State becomes durable while the output below its cut is not.
                 process.delayCommits("bullpen.output", durationMillis);
@@ -244,11 +252,12 @@ public final class Scenario {
             }
             case 13 -> {
                 // The source is slow after a failure, so statements arrive during the replay.
-                nodes.forEach(name -> cluster.getProcess(name).delayRequests(SimulatedFeed.TOPIC, durationMillis));
+                String topic = drawFeed().getTopic();
+nodes.forEach(name -> cluster.getProcess(name).delayRequests(topic, durationMillis));
                 process.kill();
                 simulator.schedule(random.nextInt(durationMillis), client::issueStatement);
             }
-            case 14 -> log.electLeaders(SimulatedFeed.TOPIC);
+            case 14 -> log.electLeaders(drawFeed().getTopic());
             case 15 -> {
                 process.setClockErrorMillis(random.nextInt(-120_000, 5000));
                 simulator.schedule(durationMillis, () -> process.setClockErrorMillis(0));
@@ -317,14 +326,16 @@ public final class Scenario {
 
     private Catalog restoreExpiredBounds(Catalog catalog) {
         inspectCatalog(catalog);
-        List<OffsetRange> retained = cluster.getLog().listOffsets(SimulatedFeed.TOPIC);
+        List<CatalogChange> changes = new ArrayList<>();
+boundsByTable.forEach((table, bounds) -> {
+List<OffsetRange> retained = cluster.getLog().listOffsets(table);
         // An extended bound replaces the earlier one with its first offset.
-        List<ArrivalBound> expired = arrivalBounds.stream()
+        List<ArrivalBound> expired = bounds.stream()
                 .filter(bound -> bound.offsets().start()
                         < retained.get(bound.partition()).start())
                 .toList();
-        return catalog.apply(
-                List.of(new CatalogChange.AddArrivalBounds(catalog.streams().firstKey(), expired)));
+        changes.add(new CatalogChange.AddArrivalBounds(table, expired)); });
+return catalog.apply(changes);
     }
 
     private void checkRecordCounts() {

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import java.util.Collections;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
@@ -14,11 +15,16 @@ import java.util.random.RandomGenerator;
 /** Appends a small JSON feed with a frequent key, ties, disorder, late and invalid records, heartbeats, pauses and fast clocks. */
 final class SimulatedFeed {
     static final String TOPIC = "events";
+
+/** The streams of a scenario that has several. In a dataflow, {@link #TOPIC} can be the first, the middle or the last one. */
+static final List<String> TOPICS = List.of(TOPIC, "bids", "quotes");
+
     static final int KEY_COUNT = 8;
     private static final int MAX_TRANSACTION_MILLIS = 2000;
 
     private final Simulator simulator;
     private final SimulatedLog log;
+private final String topic;
     private final RandomGenerator random;
     private final int timeResolutionMillis;
     private final boolean sendsMostlyHeartbeats;
@@ -26,39 +32,44 @@ final class SimulatedFeed {
     private final boolean hasFastClocks;
     private final List<Long> pausedUntilMillis = new ArrayList<>();
 
-    SimulatedFeed(Simulator simulator, SimulatedLog log) {
+    SimulatedFeed(Simulator simulator, SimulatedLog log, String topic) {
         this.simulator = simulator;
         this.log = log;
+this.topic = topic;
         random = simulator.getRandom();
         timeResolutionMillis = random.nextBoolean() ? 1 : 500;
         sendsMostlyHeartbeats = random.nextInt(5) == 0;
         usesTransactions = random.nextInt(3) == 0;
         hasFastClocks = random.nextInt(3) == 0;
         if (hasFastClocks) {
-            log.useCreateTime(TOPIC);
+            log.useCreateTime(topic);
         }
         for (int count = random.nextInt(1, 6); count > 0; count--) {
             addPartition();
         }
     }
 
-    void addPartition() {
+    String getTopic() { return topic; }
+
+void addPartition() {
         pausedUntilMillis.add(0L);
-        log.ensureTopic(TOPIC, pausedUntilMillis.size());
+        log.ensureTopic(topic, pausedUntilMillis.size());
     }
 
     void pausePartition(long durationMillis) {
         pausedUntilMillis.set(random.nextInt(pausedUntilMillis.size()), simulator.getElapsedMillis() + durationMillis);
     }
 
-    void scheduleRecords(int recordCount, int durationMillis) {
+    void pauseAllPartitions(long durationMillis) { Collections.fill(pausedUntilMillis, simulator.getElapsedMillis() + durationMillis); }
+
+void scheduleRecords(int recordCount, int durationMillis) {
         for (int index = 0; index < recordCount; index++) {
             simulator.schedule(random.nextInt(durationMillis), this::appendRecord);
         }
     }
 
     private void appendRecord() {
-        LogPartition partition = new LogPartition(TOPIC, random.nextInt(pausedUntilMillis.size()));
+        LogPartition partition = new LogPartition(topic, random.nextInt(pausedUntilMillis.size()));
         if (simulator.getElapsedMillis() < pausedUntilMillis.get(partition.index())) {
             return;
         }

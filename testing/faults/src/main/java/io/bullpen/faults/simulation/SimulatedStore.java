@@ -29,14 +29,13 @@ record SimulatedStore(SimulatedLog log, boolean includesExpired) implements Reco
     SimulatedStore(SimulatedLog log) {
         this(log, false);
     }
-    /** Audits the feed's table. It first waits for the open side-output transactions, as a scan of Kafka does. */
+    /** Audits all streams. It first waits for the open side-output transactions, as a scan of Kafka does. */
     AuditReport runAudit(Simulator simulator, AuditSnapshot snapshot, AuditPeriod period) {
         Namespace namespace = Namespace.DEFAULT;
         LogService client = log.connect(new SimulatedProcess(simulator));
-        for (LogPartition partition : List.of(
-                namespace.getLatePartition(SimulatedFeed.TOPIC), namespace.getRejectedPartition(SimulatedFeed.TOPIC))) {
-            simulator.awaitResult(PartitionScanner.scanAll(client, Runnable::run, partition, _ -> {}));
-        }
+        for (String table : snapshot.catalog().streams().keySet()) {
+for (LogPartition partition : List.of(namespace.getLatePartition(table), namespace.getRejectedPartition(table))) {
+simulator.awaitResult(PartitionScanner.scanAll(client, Runnable::run, partition, _ -> {})); }}
         return Auditor.auditRecords(this, namespace, snapshot, period);
     }
 
@@ -44,7 +43,7 @@ record SimulatedStore(SimulatedLog log, boolean includesExpired) implements Reco
     public List<OffsetRange> listOffsets(String topic) {
         return log.listOffsets(topic).stream()
                 .map(range ->
-                        includesExpired && topic.equals(SimulatedFeed.TOPIC) ? new OffsetRange(0, range.end()) : range)
+                        includesExpired && SimulatedFeed.TOPICS.contains(topic) ? new OffsetRange(0, range.end()) : range)
                 .toList();
     }
 

@@ -30,13 +30,13 @@ class AvailabilityTest {
     /** The first coordinator starts alone, so it leads. */
     @BeforeEach
     void startCluster() {
-        SimulatedFeed feed = new SimulatedFeed(simulator, cluster.getLog());
+        SimulatedFeed feed = new SimulatedFeed(simulator, cluster.getLog(), SimulatedFeed.TOPIC);
         WORKERS.forEach(name -> cluster.startWorker(name, 1));
         for (String name : COORDINATORS) {
             cluster.startCoordinator(name);
             simulator.runFor(2000);
         }
-        new SimulatedClient(simulator, cluster, 0).createSchema();
+        new SimulatedClient(simulator, cluster, List.of(SimulatedFeed.TOPIC), 0).createSchema();
         simulator.awaitResult(cluster.executeStatement("CREATE QUERY amounts AS SELECT amount FROM events"));
         feed.scheduleRecords(FEED_MILLIS / 50, FEED_MILLIS);
         simulator.runFor(10_000);

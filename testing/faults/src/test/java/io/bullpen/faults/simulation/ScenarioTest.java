@@ -15,7 +15,7 @@ class ScenarioTest {
 
     @Test
     void keepsEveryPromiseUnderRandomFaults() {
-        Scenario.Summary total = LongStream.range(0, 150)
+        Scenario.Summary total = LongStream.range(-40, 150)
                 .parallel()
                 .mapToObj(seed -> Scenario.runSeed(seed, spillDirectory))
                 .reduce(Scenario.Summary::add)

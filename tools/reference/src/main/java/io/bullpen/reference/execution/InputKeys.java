@@ -21,17 +21,12 @@ final class InputKeys {
     private final List<Integer> sourceColumnIndexes = new ArrayList<>();
 
     /**
-     * {@code node} must be the first keyed node of its plan. With {@code ignoresConditions}, rows that the plan would
+     * With {@code ignoresConditions}, rows that the plan would
      * drop get a key too, so that the outcome depends on as few columns as possible.
      */
-    InputKeys(KeyedNode node, boolean ignoresConditions, RowOperators factory) {
-        LogicalPlan plan = node.buildKeyPlan();
-        List<LogicalNode> nodes = plan.listNodes();
-        if (ignoresConditions) {
-            LogicalNode input = pruneNode(node.input(), collectNames(node.keys()));
-            nodes = new LogicalPlan(new LogicalNode.Project(input, plan.root().columns()), plan.columns()).listNodes();
-        }
-        operators = nodes.stream()
+    InputKeys(SourceBranch branch, boolean ignoresConditions, RowOperators factory) {
+        LogicalNode input = ignoresConditions ? pruneNode(branch.input(), collectNames(branch.keys())) : branch.input();
+operators = branch.buildKeyPlan(input).listNodes().stream()
                 .map(step -> factory.createOperator(step, Long.MIN_VALUE))
                 .toList();
     }
@@ -84,7 +79,7 @@ final class InputKeys {
                         join.columnNames(),
                         join.outer());
             }
-            default -> throw new IllegalArgumentException("a keyed node precedes the first keyed node: " + node);
+            default -> throw new IllegalArgumentException("a source branch has a keyed node: " + node);
         };
     }
 

@@ -32,24 +32,9 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
         return keyedNodes;
     }
 
-    /** Returns true if {@code keyedNodes} are one node with one input, so that each source row belongs to one result key. */
-    static boolean isSingle(List<KeyedNode> keyedNodes) {
-        return keyedNodes.size() == 1
-                && keyedNodes.getFirst().node().getInputs().size() == 1;
-    }
+    
 
-    /** Returns a plan whose columns are the keys of each input row. */
-    LogicalPlan buildKeyPlan() {
-        List<NamedExpression> columns = IntStream.range(0, keys.size())
-                .mapToObj(index -> new NamedExpression("key" + index, keys.get(index)))
-                .toList();
-        return new LogicalPlan(
-                new LogicalNode.Project(input, columns),
-                columns.stream()
-                        .map(column ->
-                                new Column(column.name(), column.expression().type(), true))
-                        .toList());
-    }
+    
 
     /** Creates an operator that keeps the input rows whose key satisfies {@code keyFilter}. */
     RowOperator createKeyFilter(Predicate<List<@Nullable Object>> keyFilter) {

@@ -14,13 +14,13 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Draws the {@link KeySample} of each query on a stream, from the key frequencies in a {@link SourceSample}. */
+/** Draws the {@link KeySample} of each query on a set of streams, from the key frequencies in a {@link SourceSample}. */
 final class KeySampler {
     private static final int COUNTED_ROW_COUNT = 50_000;
 
     private final VerificationOptions.Sample sample;
     private final long recordCount;
-    private final List<EventRow> rows;
+    private final int sampledRowCount;
     private final Function<LogicalPlan, Map<List<@Nullable Object>, Integer>> keyCounter;
 
     /**
@@ -29,11 +29,15 @@ final class KeySampler {
      */
     private final @Nullable String hotKey;
 
-    KeySampler(VerificationContext context, SourceSnapshot source, List<QueryVersions> queries) {
+    KeySampler(VerificationContext context, List<SourceSnapshot> sources, List<QueryVersions> queries) {
         sample = Objects.requireNonNull(context.options().sample());
-        recordCount = source.countRecords();
-        rows = SourceSample.readRows(context.store(), source, COUNTED_ROW_COUNT);
-        keyCounter = InputSelection.createKeyCounter(rows, context.catalog().references());
+        recordCount = sources.stream().mapToLong(SourceSnapshot::countRecords).sum();
+Map<String, List<EventRow>> rowsByTable = new HashMap<>();
+for (SourceSnapshot source : sources) {
+rowsByTable.put(source.table().name(), SourceSample.readRows(context.store(), source, (int) (COUNTED_ROW_COUNT * source.countRecords() / Math.max(1, recordCount))));
+}
+sampledRowCount = rowsByTable.values().stream().mapToInt(List::size).sum();
+keyCounter = InputSelection.createKeyCounter(rowsByTable, context.catalog().references());
         hotKey = queries.stream()
                 .map(query -> query.getNewest().query().plan())
                 .sorted(Comparator.comparing(plan -> !QuerySample.isUnfilteredFrame(plan)))
@@ -53,7 +57,7 @@ final class KeySampler {
         keyCounter.apply(plan).forEach((values, rowCount) -> {
             String key = keyFormatter.apply(values);
             if (key != null) {
-                keyShares.put(key, (double) rowCount / rows.size());
+                keyShares.put(key, (double) rowCount / sampledRowCount);
             }
         });
         return keyShares;

@@ -1,5 +1,9 @@
 package io.bullpen.reference.verification;
 
+import java.util.Comparator;
+import io.bullpen.catalog.DataflowInput;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.LogService;
@@ -122,11 +126,11 @@ public final class OutputVerifier {
                 new TreeSet<>(Set.of(namespace.getErrorPartition().topic()));
         Set<String> sourceTopics = new TreeSet<>();
         for (QueryVersions query : queries) {
-            StreamTable table = query.findStream();
             outputTopics.add(query.getTopic());
+for (StreamTable table : query.getStreams()) {
             outputTopics.add(namespace.getLatePartition(table.name()).topic());
             outputTopics.add(namespace.getRejectedPartition(table.name()).topic());
-            sourceTopics.add(table.topic());
+            sourceTopics.add(table.topic());}
         }
         Map<String, List<OffsetRange>> ranges = new ConcurrentHashMap<>();
         options.parallelism().forEach(outputTopics, topic -> ranges.put(topic, store.listOffsets(topic)));
@@ -137,16 +141,24 @@ public final class OutputVerifier {
 
     private VerificationReport compareQueries(
             VerificationContext context, Set<String> resultTopics, List<String> omissions) {
-        Map<String, List<QueryVersions>> queriesByTable = QueryVersions.listAll(context.catalog()).stream()
+        Map<List<DataflowInput>, List<QueryVersions>> queriesByInputs = QueryVersions.listAll(context.catalog()).stream()
                 .filter(query -> resultTopics.contains(query.getTopic()))
-                .collect(Collectors.groupingBy(query -> query.findStream().name(), TreeMap::new, Collectors.toList()));
-        return queriesByTable.entrySet().stream()
-                .map(entry -> compareStream(context, entry.getKey(), entry.getValue()))
-                .reduce(VerificationReport.createEmpty(options, omissions), VerificationReport::mergeWith);
+                .collect(Collectors.groupingBy(query -> DataflowInput.listInputs(query.getNewest().query().plan()), LinkedHashMap::new, Collectors.toList()));
+        // The side outputs of a stream are compared once, with the running queries that wait for the fewest other streams.
+List<List<QueryVersions>> groups = new ArrayList<>(queriesByInputs.values());
+groups.sort(Comparator.<List<QueryVersions>, Boolean>comparing(group -> group.stream().allMatch(QueryVersions::isDropped)).thenComparingInt(group -> group.getFirst().getStreams().size()));
+Set<String> comparedTables = new HashSet<>();
+VerificationReport report = VerificationReport.createEmpty(options, omissions);
+for (List<QueryVersions> group : groups) {
+List<DataflowInput> inputs = DataflowInput.listInputs(group.getFirst().getNewest().query().plan());
+List<SideOutputComparison> sideOutputs = inputs.stream().filter(input -> comparedTables.add(input.table())).map(input -> new SideOutputComparison(context, input.table(), inputs)).toList();
+report = report.mergeWith(compareGroup(context, group, sideOutputs));
+}
+return report;
     }
 
-    private VerificationReport compareStream(VerificationContext context, String table, List<QueryVersions> queries) {
-        VerificationReport report = new VerificationPass(context, queries, new SideOutputComparison(context, table))
+    private VerificationReport compareGroup(VerificationContext context, List<QueryVersions> queries, List<SideOutputComparison> sideOutputs) {
+        VerificationReport report = new VerificationPass(context, queries, sideOutputs)
                 .compareOutput(isMemoryLow);
         int queriesPerPass = report.rowCounts().size();
         while (report.differences().isEmpty() && report.rowCounts().size() < queries.size()) {
@@ -154,7 +166,7 @@ public final class OutputVerifier {
                     .skip(report.rowCounts().size())
                     .limit(queriesPerPass)
                     .toList();
-            report = report.mergeWith(new VerificationPass(context, candidates, null).compareOutput(isMemoryLow));
+            report = report.mergeWith(new VerificationPass(context, candidates, List.of()).compareOutput(isMemoryLow));
         }
         return report;
     }

@@ -53,9 +53,7 @@ public record QueryVersions(List<QueryEntry> entries) {
         return getNewest().topic();
     }
 
-    StreamTable findStream() {
-        return getNewest().query().plan().findStream();
-    }
+    List<StreamTable> getStreams() { return getNewest().query().plan().getStreams(); }
 
     boolean isDropped() {
         return !getNewest().isCurrent();

@@ -1,5 +1,7 @@
 package io.bullpen.reference.verification;
 
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.reference.source.MergedScan;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
@@ -12,12 +14,15 @@ import java.util.OptionalLong;
 
 /** Compares the late and rejected outputs of one stream with the reference's classification. */
 final class SideOutputComparison {
-    private final TopicComparison late;
+    private final String table;
+private final TopicComparison late;
     private final TopicComparison rejected;
     /** By source partition, the offset from which the side outputs must be complete. No query need read below it. */
     private final long[] firstRequiredOffsets;
 
-    SideOutputComparison(VerificationContext context, String table) {
+    /** Records are required only while a query on {@code inputs}, which include {@code table}, is running. */
+SideOutputComparison(VerificationContext context, String table, List<DataflowInput> inputs) {
+this.table = table;
         late = TopicComparison.ofSideOutput(
                 context, context.namespace().getLatePartition(table), SideRecords::normalizeExcluded);
         rejected = TopicComparison.ofSideOutput(
@@ -25,7 +30,7 @@ final class SideOutputComparison {
         Catalog catalog = context.catalog();
         OptionalLong startNanos = catalog.queries().values().stream()
                 .filter(entry -> entry.endNanos() == QueryEntry.NO_END
-                        && entry.query().plan().findStream().name().equals(table))
+                        && DataflowInput.listInputs(entry.query().plan()).equals(inputs))
                 .mapToLong(entry -> entry.query().startNanos())
                 .min();
         firstRequiredOffsets = new long[catalog.getStream(table).partitionCount()];
@@ -52,13 +57,17 @@ final class SideOutputComparison {
         return rejected;
     }
 
-    void compareRecords(List<RecordOutcome.Excluded> records) {
-        for (RecordOutcome.Excluded excluded : records) {
-            TopicComparison topic = excluded.reason() == RecordOutcome.Reason.LATE ? late : rejected;
-            boolean required = excluded.record().offset() >= firstRequiredOffsets[excluded.partition()];
-            topic.expectSideRecord(SideRecords.formatExcluded(excluded), required);
-        }
-        late.readAhead();
-        rejected.readAhead();
-    }
+    void compareRecords(MergedScan.Batch batch) {
+for (RecordOutcome.Excluded excluded : batch.excludedRecords().getOrDefault(table, List.of())) {
+expectRecord(excluded, excluded.record().offset() >= firstRequiredOffsets[excluded.partition()]);
+}
+batch.optionalRecords().getOrDefault(table, List.of()).forEach(excluded -> expectRecord(excluded, /* required= */ false));
+late.readAhead();
+rejected.readAhead();
+}
+
+private void expectRecord(RecordOutcome.Excluded excluded, boolean required) {
+TopicComparison topic = excluded.reason() == RecordOutcome.Reason.LATE ? late : rejected;
+topic.expectSideRecord(SideRecords.formatExcluded(excluded), required);
+}
 }

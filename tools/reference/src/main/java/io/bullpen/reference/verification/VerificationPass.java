@@ -1,5 +1,6 @@
 package io.bullpen.reference.verification;
 
+import io.bullpen.reference.source.MergedScan;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
@@ -30,38 +31,35 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One pass over a stream that compares as many of its queries as fit in memory. */
+/** One pass over a set of streams that compares as many of its queries as fit in memory. */
 final class VerificationPass {
     private final VerificationContext context;
     private final Parallelism parallelism;
-    private final StreamTable table;
+    private final List<StreamTable> tables;
     private final List<QueryComparison> queries = new ArrayList<>();
     private final QueryTree tree;
-    private final OrderedScan scan;
-    private final @Nullable SideOutputComparison sideOutputs;
+    private final MergedScan scan;
+    private final List<SideOutputComparison> sideOutputs;
     private final @Nullable TopicComparison errors;
     private final Map<Integer, Long> errorCountsById = new HashMap<>();
 
-    /** {@code sideOutputs} is null if an earlier pass has compared them. */
+    /** {@code sideOutputs} are those that no earlier pass has compared. */
     VerificationPass(
-            VerificationContext context, List<QueryVersions> candidates, @Nullable SideOutputComparison sideOutputs) {
+            VerificationContext context, List<QueryVersions> candidates, List<SideOutputComparison> sideOutputs) {
         this.context = context;
         this.sideOutputs = sideOutputs;
         parallelism = context.options().parallelism();
-        table = candidates.getFirst().findStream();
+        tables = candidates.getFirst().getStreams();
         Catalog catalog = context.catalog();
-        SourceSnapshot source = SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()));
-        KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, source, candidates) : null;
+        List<SourceSnapshot> sources = tables.stream().map(table -> SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()))).toList();
+        KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, sources, candidates) : null;
         candidates.forEach(query ->
                 queries.add(new QueryComparison(context, query, sampler == null ? null : sampler.drawSample(query))));
         List<ReferenceQuery> referenceQueries = queries.stream()
                 .flatMap(QueryComparison::streamReferenceQueries)
                 .toList();
         tree = new QueryTree(referenceQueries, catalog.references(), parallelism);
-        scan = new OrderedScan(
-                context.store(),
-                source,
-                InputSelection.createSelector(referenceQueries, catalog.references()),
+        scan = new MergedScan(context.store(), sources, table -> InputSelection.createSelector(table.name(), referenceQueries, catalog.references()),
                 parallelism);
         errors = context.options().samplesKeys()
                 ? null
@@ -74,7 +72,7 @@ final class VerificationPass {
     VerificationReport compareOutput(BooleanSupplier isMemoryLow) {
         try (scan) {
             Supplier<Boolean> outputMatches = () -> true;
-            for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+            for (MergedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
                 // One batch is compared while the next one is computed.
                 List<RowOutput> outputs = tree.processRows(batch.rows(), batch.watermarkNanos());
                 if (!outputMatches.get()) {
@@ -83,8 +81,8 @@ final class VerificationPass {
                 if (queries.size() > 1 && isMemoryLow.getAsBoolean()) {
                     retainQueries(queries.size() / 2);
                 }
-                List<RecordOutcome.Excluded> excludedRecords = batch.excludedRecords();
-                outputMatches = parallelism.startTask(() -> compareBatch(outputs.iterator(), excludedRecords));
+                MergedScan.Batch computed = batch;
+                outputMatches = parallelism.startTask(() -> compareBatch(outputs.iterator(), computed));
             }
             if (outputMatches.get()) {
                 parallelism.forEach(listTopics(), TopicComparison::awaitAllRecords);
@@ -105,7 +103,7 @@ final class VerificationPass {
     }
 
     /** Returns true if no difference is known. */
-    private boolean compareBatch(Iterator<RowOutput> outputs, List<RecordOutcome.Excluded> excludedRecords) {
+    private boolean compareBatch(Iterator<RowOutput> outputs, MergedScan.Batch batch) {
         Map<Integer, RowOutput> outputsById = new HashMap<>();
         for (StandingQuery version : listVersions()) {
             RowOutput output = outputs.next();
@@ -113,9 +111,7 @@ final class VerificationPass {
             compareErrors(version, output.removedRows());
         }
         parallelism.forEach(queries, query -> query.compareRows(id -> Objects.requireNonNull(outputsById.get(id))));
-        if (sideOutputs != null) {
-            sideOutputs.compareRecords(excludedRecords);
-        }
+        sideOutputs.forEach(comparison -> comparison.compareRecords(batch));
         return listDifferences().isEmpty();
     }
 
@@ -137,7 +133,7 @@ final class VerificationPass {
         parallelism.forEach(
                 listTopics(),
                 topic -> latestRanges.put(topic.getTopic(), context.store().listOffsets(topic.getTopic())));
-        boolean inputCurrent = context.isInputCurrent(table);
+        boolean inputCurrent = tables.stream().allMatch(context::isInputCurrent);
         parallelism.forEach(listTopics(), topic -> {
             List<OffsetRange> snapshot = context.getRanges(topic.getTopic());
             List<OffsetRange> latest = latestRanges.getOrDefault(topic.getTopic(), snapshot);
@@ -157,8 +153,8 @@ final class VerificationPass {
                 queries.stream()
                         .mapToLong(query -> query.getTopic().getKeyCount())
                         .sum(),
-                sideOutputs == null ? 0 : sideOutputs.getLate().getMatchedCount(),
-                sideOutputs == null ? 0 : sideOutputs.getRejected().getMatchedCount(),
+                sideOutputs.stream().mapToLong(comparison -> comparison.getLate().getMatchedCount()).sum(),
+                sideOutputs.stream().mapToLong(comparison -> comparison.getRejected().getMatchedCount()).sum(),
                 errors == null ? 0 : Math.min(errors.getMatchedCount(), expectedErrorCount),
                 context.options().sample(),
                 listDifferences(),
@@ -175,9 +171,7 @@ final class VerificationPass {
     private List<TopicComparison> listTopics() {
         List<TopicComparison> topics = new ArrayList<>();
         queries.forEach(query -> topics.add(query.getTopic()));
-        if (sideOutputs != null) {
-            topics.addAll(List.of(sideOutputs.getLate(), sideOutputs.getRejected()));
-        }
+        sideOutputs.forEach(comparison -> topics.addAll(List.of(comparison.getLate(), comparison.getRejected())));
         if (errors != null) {
             topics.add(errors);
         }

@@ -1,0 +1,71 @@
+package io.bullpen.session;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.bullpen.simulation.Simulator;
+import io.bullpen.data.SqlState;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SeveralStreamsStatementsTest extends SessionFixture {
+    private static final String SPREADS = "SELECT q.bid FROM trades t ASOF LEFT JOIN quotes q ON t.symbol = q.symbol AND t.ts >= q.ts";
+
+    @BeforeEach
+    void createTables() throws InterruptedException {
+        topics.ensureTopic("quotes", 1);
+        execute(CREATE_TRADES);
+        execute(CREATE_TRADES.replace("trades", "quotes").replace("(symbol", "(bid INT, symbol"));
+    }
+
+    @Test
+    void startsAboveTheNewestRecordOfAnyStream() throws InterruptedException {
+        appendTrade(1, -9_000);
+        appendQuote(-3_500, 1);
+        execute("CREATE QUERY spreads AS " + SPREADS);
+
+        assertThat(getQuery("spreads").query().startNanos()).isEqualTo(toNanos(-3_000));
+        assertThat(queryRows("DESCRIBE spreads"))
+                .contains(
+                        "start|partition 0 of quotes|offset 1, watermark 2027-01-07 23:59:56.3",
+                        "start|partition 1 of trades|offset 1, watermark 2027-01-07 23:59:50.8");
+    }
+
+    @Test
+    void previewsTheTimesThatAllStreamsHave() throws InterruptedException {
+        appendTrade(0, -50_000);
+        for (int bid = 0; bid < 6000; bid++) {
+            appendQuote(-60_000 + 10L * bid, bid);
+        }
+
+        assertThat(queryRows(SPREADS + " LIMIT 5")).containsExactly("1000");
+        assertThat(notices).last().asString().startsWith("the preview reads \"quotes\" and \"trades\"");
+    }
+
+    @Test
+    void previewsAUnionInEventOrder() throws InterruptedException {
+        appendQuote(-3_000, 1);
+        appendQuote(-2_000, 2);
+        appendTrade(1, -2_000);
+
+        assertThat(queryRows("SELECT 0 AS bid FROM trades UNION ALL SELECT bid FROM quotes LIMIT 5")).containsExactly("1", "0", "2");
+    }
+
+    @Test
+    void previewsTheRowsThatAJoinStillHolds() throws InterruptedException {
+        appendTrade(0, -2_000);
+
+        assertThat(queryRows("""
+                SELECT t.symbol, q.bid FROM trades t LEFT JOIN quotes q
+                ON t.symbol = q.symbol AND q.ts BETWEEN t.ts AND t.ts + INTERVAL '1' HOUR LIMIT 5""")).containsExactly("A|NULL");
+    }
+
+    @Test
+    void refusesAUnionOfStoredRows() throws InterruptedException {
+        execute(CREATE_SYMBOLS);
+
+        assertFails("SELECT symbol FROM trades UNION ALL SELECT symbol FROM symbols LIMIT 5", SqlState.FEATURE_NOT_SUPPORTED, "stream");
+    }
+
+    private void appendQuote(long relativeMillis, int bid) {
+        appendValue("quotes", 0, "{\"symbol\":\"A\",\"bid\":%d,\"ts\":%d}".formatted(bid, Simulator.START_EPOCH_MILLIS + relativeMillis));
+    }
+}

@@ -1,0 +1,204 @@
+package io.bullpen.faults.simulation;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.catalog.DataflowEntry;
+import java.util.List;
+import io.bullpen.environment.log.LogPartition;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** The query {@code spreads} joins {@code events} to {@code quotes}, and is the first to read either. */
+class SeveralStreamsTest extends ClusterFixture {
+    private static final String SPREADS = """
+            SELECT e.name, e.event_time, q.bid FROM events e ASOF LEFT JOIN quotes q
+            ON e.name = q.name AND e.event_time >= q.quote_time""";
+
+    /** More rows than the reader of one partition buffers. */
+    private static final int BACKLOG_ROW_COUNT = 20_000;
+
+    SeveralStreamsTest() {
+        super(1 << 24);
+    }
+
+    @BeforeEach
+    void startJoin() {
+        startClusterWithoutQuery("off");
+        log.ensureTopic("quotes", 3);
+        execute("""
+                CREATE TABLE quotes (quote_time TIMESTAMP(3), name VARCHAR, bid BIGINT, WATERMARK FOR quote_time AS quote_time - INTERVAL '0.3' SECOND)
+                WITH ('connector' = 'kafka', 'topic' = 'quotes', 'format' = 'json')""");
+        execute("CREATE QUERY spreads AS " + SPREADS);
+    }
+
+    @Test
+    void sharesOneDataflowAmongQueriesWithTheSameStreams() {
+        runBothFeeds(5000);
+        execute("CREATE QUERY names WITH ('start' = 'earliest') AS SELECT name FROM quotes UNION ALL SELECT name FROM events");
+        cluster.getProcess("worker").kill();
+        cluster.startWorker("worker", 3);
+        runBothFeeds(15_000);
+
+        assertThat(getCatalog().dataflows().values()).map(DataflowEntry::listTables).containsExactly(List.of("events", "quotes"));
+        assertOutputIsCurrent("names");
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
+        assertThat(countRecords("bullpen.late.quotes")).isEqualTo(2);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void leavesTheStreamThatIsAheadInTheLog() {
+        stallJoin();
+
+        assertThat(getProgress("spreads").explainState()).contains("ALTER TABLE quotes ADVANCE WATERMARK");
+        assertThat(getProgress("spreads").progress().listPartitions())
+                .filteredOn(partition -> partition.table().equals("events"))
+                .allMatch(partition -> partition.nextOffset() < BACKLOG_ROW_COUNT);
+        assertOutputEqualsReference();
+
+        runBothFeeds(5000);
+        assertThat(countRecords("bullpen.results.spreads")).isGreaterThan(BACKLOG_ROW_COUNT);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void commitsTheLateRecordsOfAnotherQueryWhileTheJoinIsStalled() {
+        stallJoin();
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        for (int second = 0; second < 15; second++) {
+            appendEvent(0, 5000);
+            runFeed(1000);
+        }
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(17);
+        assertThat(getCatalog().dataflows()).hasSize(2);
+
+        runBothFeeds(5000);
+        assertOutputIsCurrent("spreads");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void commitsTheLateRecordsThatARemovedJoinHadNotRead() {
+        stallJoin();
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        assertThatThrownBy(() -> execute("DROP TABLE quotes")).hasMessageContaining("is read by spreads");
+        execute("DROP QUERY spreads PURGE");
+        execute("DROP TABLE quotes");
+        runFeed(5000);
+        appendEvent(0, 5000);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(3);
+        assertThat(getCatalog().dataflows()).hasSize(1);
+    }
+
+    @Test
+    void advancesAnIdleStreamThatHasNeverHadARecord() {
+        execute("ALTER TABLE quotes SET ('idle-timeout' = '1 s')");
+        runFeed(8000);
+
+        assertOutputIsCurrent("spreads");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void followsAddedPartitionsAndColumns() {
+        runBothFeeds(3000);
+        log.ensureTopic("quotes", 4);
+        execute("ALTER TABLE quotes ADD COLUMN ask BIGINT");
+        runBothFeeds(8000);
+
+        assertThat(getCatalog().getStream("quotes").partitionCount()).isEqualTo(4);
+        assertOutputIsCurrent("spreads");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void keepsOldQuotesThroughAReplacement() {
+        appendQuote(0, "rare", 0);
+        runBothFeeds(5000);
+        execute("CREATE OR REPLACE QUERY spreads AS " + SPREADS.replace(">=", ">"));
+        runBothFeeds(15_000);
+        appendEvent(0, "rare", 0);
+        runBothFeeds(3000);
+
+        assertThat(readResults("spreads")).filteredOn(row -> row.contains("rare")).singleElement().asString().doesNotContain("null");
+        assertOutputEqualsReference();
+        assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY spreads AS " + TOTALS))
+                .hasMessageContaining("from events and quotes to events");
+    }
+
+    @Test
+    void recoversFromTheArchiveOfBothStreams() {
+        runBothFeeds(3000);
+        runFeed(3000);
+        simulator.runFor(10_000);
+        log.expireRecords("events");
+        log.expireRecords("quotes");
+        cluster.getProcess("worker").kill();
+        cluster.startWorker("worker", 2);
+        runBothFeeds(8000);
+
+        assertOutputIsCurrent("spreads");
+        assertOutputEqualsReference(new SimulatedStore(log, /* includesExpired= */ true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "quotes"})
+    void resumesEveryFailedQueryAfterOneTopicWasReplaced(String table) {
+        execute("CREATE QUERY totals AS " + TOTALS);
+        execute("CREATE QUERY bids AS SELECT bid FROM quotes");
+        runBothFeeds(5000);
+        log.deleteTopic("quotes");
+        log.ensureTopic("quotes", 3);
+        runBothFeeds(10_000);
+        assertThat(getProgress("spreads").formatState()).isEqualTo("failed");
+        assertOutputIsCurrent("totals");
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
+
+        execute("ALTER TABLE %s RESUME AFTER GAP".formatted(table));
+        runBothFeeds(10_000);
+
+        List.of("spreads", "bids", "totals").forEach(this::assertOutputIsCurrent);
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(3);
+        assertThat(countRecords("bullpen.late.quotes")).isEqualTo(3);
+        assertOutputEqualsReference();
+    }
+
+    /** Leaves a late event behind a backlog, which the join does not read while there are no quotes. */
+    private void stallJoin() {
+        runBothFeeds(3000);
+        for (int index = 0; index < BACKLOG_ROW_COUNT; index++) {
+            appendEvent(0, 0);
+            simulator.runFor(index % 5 == 0 ? 1 : 0);
+        }
+        appendEvent(0, 5000);
+        runFeed(3000);
+    }
+
+    /** Appends to each partition every 100 ms, and one late record to each stream. */
+    private void runBothFeeds(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            for (int partition = 0; partition < log.listOffsets("quotes").size(); partition++) {
+                appendQuote(partition, "k" + partition % 2, 0);
+            }
+            runFeed(100);
+            if (elapsedMillis == 1000) {
+                appendEvent(1, 5000);
+                appendQuote(1, "k0", 5000);
+            }
+        }
+    }
+
+    private void appendQuote(int partition, String name, long ageMillis) {
+        String row = "{\"name\":\"%s\",\"bid\":%d,\"quote_time\":%d}"
+                .formatted(name, simulator.getRandom().nextInt(100), simulator.getEpochMillis() - ageMillis);
+        log.appendRecord(new LogPartition("quotes", partition), null, ByteSlice.ofUtf8(row), Map.of());
+    }
+}

@@ -1,0 +1,71 @@
+package io.bullpen.reference.execution;
+
+import java.util.ArrayList;
+import io.bullpen.data.Column;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.Map;
+import io.bullpen.plan.expression.NamedExpression;
+/** A part of a plan without keyed nodes, whose rows affect only the results that have their {@code keys} as the result key. */
+record SourceBranch(LogicalNode input, List<Expression> keys) {
+    /** Returns a branch for each scan of {@code plan}, or none if a source row can affect several result keys. */
+    static List<SourceBranch> listBranches(LogicalPlan plan) {
+        List<KeyedNode> keyedNodes = KeyedNode.listNodes(plan);
+        if (keyedNodes.isEmpty()) {
+            return List.of();
+        }
+        KeyedNode last = keyedNodes.getLast();
+        List<SourceBranch> branches = new ArrayList<>();
+        LogicalNode start = last.node().getInputs().size() > 1 ? last.node() : last.input();
+        return traceKeys(start, last.keys(), branches) ? branches : List.of();
+    }
+
+    /** Returns a plan whose columns are the keys of each row of {@code source}, which is the input or a part of it. */
+    LogicalPlan buildKeyPlan(LogicalNode source) {
+        List<NamedExpression> columns = IntStream.range(0, keys.size())
+                .mapToObj(index -> new NamedExpression("key" + index, keys.get(index)))
+                .toList();
+        return new LogicalPlan(
+                new LogicalNode.Project(source, columns),
+                columns.stream().map(column -> new Column(column.name(), column.expression().type(), true)).toList());
+    }
+
+    /** Adds the branches that determine the {@code keys} of the rows of {@code node}, or returns false. */
+    private static boolean traceKeys(LogicalNode node, List<Expression> keys, List<SourceBranch> branches) {
+        if (isStateless(node)) {
+            return branches.add(new SourceBranch(node, keys));
+        }
+        return switch (node) {
+            case LogicalNode.Filter filter -> traceKeys(filter.input(), keys, branches);
+            case LogicalNode.Project project -> traceColumns(project.input(), project.columns(), keys, branches);
+            case LogicalNode.WindowAggregate window -> traceColumns(window.input(), window.keys(), keys, branches);
+            case LogicalNode.Over over -> over.keys().containsAll(keys) && traceKeys(over.input(), keys, branches);
+            case LogicalNode.Union union -> union.inputs().stream().allMatch(input -> traceKeys(input, keys, branches));
+            case LogicalNode.StreamJoin join -> join.leftKeys().containsAll(keys)
+                    && traceKeys(join.left(), keys, branches)
+                    && traceKeys(join.right(), keys.stream().map(key -> join.rightKeys().get(join.leftKeys().indexOf(key))).toList(), branches);
+            default -> false;
+        };
+    }
+
+    private static boolean traceColumns(LogicalNode input, List<NamedExpression> columns, List<Expression> keys, List<SourceBranch> branches) {
+        Map<Expression, Expression> definitions = new HashMap<>();
+        columns.forEach(column -> definitions.put(new ColumnReference(column.name(), column.expression().type()), column.expression()));
+        return definitions.keySet().containsAll(Expressions.collectColumns(keys))
+                && traceKeys(input, Expressions.substituteAll(keys, definitions), branches);
+    }
+
+    private static boolean isStateless(LogicalNode node) {
+        return switch (node) {
+            case LogicalNode.Scan _ -> true;
+            case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.LookupJoin _ -> isStateless(node.getInputs().getFirst());
+            default -> false;
+        };
+    }
+}
