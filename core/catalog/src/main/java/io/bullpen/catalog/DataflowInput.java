@@ -1,8 +1,7 @@
 package io.bullpen.catalog;
 
-import io.bullpen.plan.table.StreamTable;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,8 +20,7 @@ public record DataflowInput(int index, String table) {
 
     /** Returns the inputs of the dataflows that can run {@code plan}. */
     public static List<DataflowInput> listInputs(LogicalPlan plan) {
-        return listInputs(plan.getStreams().stream().map(StreamTable::name)
-                .toList());
+        return listInputs(plan.getStreams().stream().map(StreamTable::name).toList());
     }
 
     static List<DataflowInput> listInputs(List<String> tables) {

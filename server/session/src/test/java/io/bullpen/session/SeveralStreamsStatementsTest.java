@@ -1,13 +1,15 @@
 package io.bullpen.session;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.bullpen.simulation.Simulator;
-import io.bullpen.data.SqlState;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.data.SqlState;
+import io.bullpen.simulation.Simulator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 class SeveralStreamsStatementsTest extends SessionFixture {
-    private static final String SPREADS = "SELECT q.bid FROM trades t ASOF LEFT JOIN quotes q ON t.symbol = q.symbol AND t.ts >= q.ts";
+    private static final String SPREADS =
+            "SELECT q.bid FROM trades t ASOF LEFT JOIN quotes q ON t.symbol = q.symbol AND t.ts >= q.ts";
 
     @BeforeEach
     void createTables() throws InterruptedException {
@@ -46,7 +48,8 @@ class SeveralStreamsStatementsTest extends SessionFixture {
         appendQuote(-2_000, 2);
         appendTrade(1, -2_000);
 
-        assertThat(queryRows("SELECT 0 AS bid FROM trades UNION ALL SELECT bid FROM quotes LIMIT 5")).containsExactly("1", "0", "2");
+        assertThat(queryRows("SELECT 0 AS bid FROM trades UNION ALL SELECT bid FROM quotes LIMIT 5"))
+                .containsExactly("1", "0", "2");
     }
 
     @Test
@@ -62,10 +65,17 @@ class SeveralStreamsStatementsTest extends SessionFixture {
     void refusesAUnionOfStoredRows() throws InterruptedException {
         execute(CREATE_SYMBOLS);
 
-        assertFails("SELECT symbol FROM trades UNION ALL SELECT symbol FROM symbols LIMIT 5", SqlState.FEATURE_NOT_SUPPORTED, "stream");
+        assertFails(
+                "SELECT symbol FROM trades UNION ALL SELECT symbol FROM symbols LIMIT 5",
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "stream");
     }
 
     private void appendQuote(long relativeMillis, int bid) {
-        appendValue("quotes", 0, "{\"symbol\":\"A\",\"bid\":%d,\"ts\":%d}".formatted(bid, Simulator.START_EPOCH_MILLIS + relativeMillis));
+        appendValue(
+                "quotes",
+                0,
+                "{\"symbol\":\"A\",\"bid\":%d,\"ts\":%d}"
+                        .formatted(bid, Simulator.START_EPOCH_MILLIS + relativeMillis));
     }
 }

@@ -112,9 +112,11 @@ class ReferenceExecutorTest {
                         index,
                         values.get(index).toArray()))
                 .toList();
-        Map<Long, List<EventRow>> batchesByWatermark =
-                InputSelection.createSelector(executor.plan().findStream().name(), queries, executor.references()).selectRows(rows).stream()
-                        .collect(Collectors.groupingBy(row -> row.timeNanos() + 1, TreeMap::new, Collectors.toList()));
+        Map<Long, List<EventRow>> batchesByWatermark = InputSelection.createSelector(
+                        executor.plan().findStream().name(), queries, executor.references())
+                .selectRows(rows)
+                .stream()
+                .collect(Collectors.groupingBy(row -> row.timeNanos() + 1, TreeMap::new, Collectors.toList()));
         batchesByWatermark.put(Long.MAX_VALUE, List.of());
         QueryTree tree = new QueryTree(queries, executor.references(), Parallelism.ALL_CORES);
         return batchesByWatermark.entrySet().stream()

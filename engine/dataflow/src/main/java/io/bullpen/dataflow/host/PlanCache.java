@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.host;
 
-import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
@@ -45,7 +45,8 @@ public final class PlanCache {
 
     public synchronized PhysicalPlan getPlan(
             Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries, long timeNanos) {
-        List<StreamTable> tables = catalog.listStreams(dataflow).stream().map(StreamEntry::table).toList();
+        List<StreamTable> tables =
+                catalog.listStreams(dataflow).stream().map(StreamEntry::table).toList();
         PlanChoices choices = catalog.getPlan(dataflow.id()).getChoices(timeNanos);
         return computeIfAbsent(
                 plans, new PlanInputs(tables, queries, choices), _ -> Planner.buildPlan(tables, queries, choices));

@@ -196,8 +196,7 @@ public final class StepRunner {
         int stage = step.getNextStage();
         TaskGraph.StageOutput output;
         if (stage == 0) {
-            output = currentGraph.runSourceStage(
-                    step.getInterval(), readers.releaseRows(step.getInterval()));
+            output = currentGraph.runSourceStage(step.getInterval(), readers.releaseRows(step.getInterval()));
             step.setReplayPoints(readers.advanceReplayPoints(step.getInterval().end()));
         } else {
             output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.adaptation;
 
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -8,6 +7,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.PlanCosts;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.cost.StreamStatistics;
@@ -68,8 +68,7 @@ final class PlanCostCache {
             entry.earliestRefreshMillis = Long.MAX_VALUE;
             entry.latestRefreshMillis = Long.MAX_VALUE;
             term.whenDone(
-                    CompletableFuture.supplyAsync(
-                            () -> estimateCosts(catalog, dataflow, queries), planningThread),
+                    CompletableFuture.supplyAsync(() -> estimateCosts(catalog, dataflow, queries), planningThread),
                     estimate -> {
                         entry.costs = estimate.costs();
                         scheduleRefresh(entry, estimate.sampled() ? MAX_AGE_MILLIS : MAX_AGE_WITHOUT_SAMPLE_MILLIS);
@@ -89,7 +88,8 @@ final class PlanCostCache {
     }
 
     private Estimate estimateCosts(Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries) {
-StreamTable table = control.getStatistics().findBusiestStream(catalog, dataflow).table();
+        StreamTable table =
+                control.getStatistics().findBusiestStream(catalog, dataflow).table();
         StreamStatistics statistics = control.getStatistics().analyzeStream(catalog, table.name(), control.getStatus());
         var context = new PlanningContext(table, queries, PlanChoices.NONE, statistics);
         return new Estimate(PlanCosts.estimateCosts(context), statistics.sampledRowCount() > 0);

@@ -1,12 +1,12 @@
 package io.bullpen.cluster.adaptation;
 
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.StrategyReviser;
@@ -61,9 +61,9 @@ public final class StrategyAdapter {
     }
 
     private Optional<PlanChoices> reviseChoices(Catalog catalog, DataflowEntry dataflow) {
-        StreamTable table = control.getStatistics().findBusiestStream(catalog, dataflow).table();
-StreamStatistics statistics =
-                control.getStatistics().analyzeStream(catalog, table.name(), control.getStatus());
+        StreamTable table =
+                control.getStatistics().findBusiestStream(catalog, dataflow).table();
+        StreamStatistics statistics = control.getStatistics().analyzeStream(catalog, table.name(), control.getStatus());
         if (statistics.sampledRowCount() == 0) {
             return Optional.empty();
         }

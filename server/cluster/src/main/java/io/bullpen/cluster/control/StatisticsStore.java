@@ -1,14 +1,14 @@
 package io.bullpen.cluster.control;
 
-import java.util.Collections;
-import java.util.Comparator;
-import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.statistics.SampleAnalyzer;
 import io.bullpen.statistics.StreamSample;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,11 +38,15 @@ public final class StatisticsStore {
     }
 
     /** Returns the stream of {@code dataflow} with the highest rate, whose statistics decide the plan. */
-public StreamEntry findBusiestStream(Catalog catalog, DataflowEntry dataflow) {
-return Collections.max(catalog.listStreams(dataflow), Comparator.comparingDouble(stream -> findSample(stream, Long.MIN_VALUE).map(StreamSample::estimateRowsPerSecond).orElse(0.0)));
-}
+    public StreamEntry findBusiestStream(Catalog catalog, DataflowEntry dataflow) {
+        return Collections.max(
+                catalog.listStreams(dataflow),
+                Comparator.comparingDouble(stream -> findSample(stream, Long.MIN_VALUE)
+                        .map(StreamSample::estimateRowsPerSecond)
+                        .orElse(0.0)));
+    }
 
-/** Returns the statistics of {@code table} for the workers of {@code status}, or assumptions if it has no sample. */
+    /** Returns the statistics of {@code table} for the workers of {@code status}, or assumptions if it has no sample. */
     public synchronized StreamStatistics analyzeStream(Catalog catalog, String table, ClusterStatus status) {
         int threadCount = status.workers().stream()
                 .filter(worker -> worker.state() == ClusterStatus.State.ACTIVE)

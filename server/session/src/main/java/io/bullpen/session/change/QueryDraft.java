@@ -35,14 +35,13 @@ public record QueryDraft(
     /** Validates a query and decides its result topic. Unless {@code options} force a strategy, it is provisional. */
     static QueryDraft planOutput(
             String name, SqlText sql, QueryOptions options, LogicalPlan plan, PlanningContext context) {
-Strategy provisional = plan.getTimeRequirements().mergesInputs() ? Strategy.KEY : Strategy.SINGLE;
-return new QueryDraft(
+        Strategy provisional = plan.getTimeRequirements().mergesInputs() ? Strategy.KEY : Strategy.SINGLE;
+        return new QueryDraft(
                 name,
                 sql.text(),
                 options,
                 plan,
-                Planner.choosePartitioning(
-                        plan, Objects.requireNonNullElse(options.strategy(), provisional), context),
+                Planner.choosePartitioning(plan, Objects.requireNonNullElse(options.strategy(), provisional), context),
                 Objects.requireNonNullElse(options.format(), plan.findStream().format()),
                 Objects.requireNonNullElseGet(
                         options.partitionCount(), () -> Planner.choosePartitionCount(plan, context.statistics())),

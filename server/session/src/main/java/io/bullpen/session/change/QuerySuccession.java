@@ -1,6 +1,5 @@
 package io.bullpen.session.change;
 
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -13,6 +12,7 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.Partitioning;
 import io.bullpen.planner.StateReuse;
@@ -78,7 +78,11 @@ final class QuerySuccession {
                 : writer.query().strategy();
         Optional<Partitioning> reusable = StateReuse.findPartitioning(writer.query(), draft.plan(), strategy);
         if (reusable.isEmpty()) {
-            return writer.hasRecordedEnd() || !draft.plan().getTimeRequirements().frames().isEmpty() || !draft.plan().listNodes(LogicalNode.StreamJoin.class).isEmpty()
+            return writer.hasRecordedEnd()
+                            || !draft.plan().getTimeRequirements().frames().isEmpty()
+                            || !draft.plan()
+                                    .listNodes(LogicalNode.StreamJoin.class)
+                                    .isEmpty()
                     ? rebuildState()
                     : switchAtBoundary();
         }

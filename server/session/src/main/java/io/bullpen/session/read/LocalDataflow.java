@@ -1,10 +1,10 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
@@ -31,7 +31,8 @@ public final class LocalDataflow {
     public LocalDataflow(LogicalPlan plan, long startNanos, Map<String, ReferenceRows> referenceRows) {
         StandingQuery query = new StandingQuery(
                 0, "preview", plan, startNanos, Planner.chooseStrategy(plan, null, List.of()), OUTPUT_FORMAT, 1);
-        graph = OperatorGraph.create(Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE), referenceRows, 0, 1);
+        graph = OperatorGraph.create(
+                Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE), referenceRows, 0, 1);
     }
 
     /** Runs every stage for {@code step}, and returns its results and errors. */

@@ -25,7 +25,7 @@ final class PreviewRange {
 
     private long newestNanos = NO_TIME;
     private long maxEndNanos;
-private boolean complete;
+    private boolean complete;
 
     private PreviewRange(PreviewInput input) {
         this.input = input;
@@ -36,19 +36,25 @@ private boolean complete;
     }
 
     /** The span ends at the newest row of the stream that is furthest behind, because it has rows of all streams. */
-static List<PreviewRange> findRanges(List<PreviewInput> inputs, long spanNanos, long maxRecordCount) throws InterruptedException {
-List<PreviewRange> ranges = inputs.stream().map(PreviewRange::new).toList();
-for (PreviewRange range : ranges) { range.probePartitions(range.listPartitions(), PROBE_RECORDS); }
-for (PreviewRange range : ranges) {
-range.maxEndNanos = ranges.stream().filter(other -> !other.equals(range) && other.newestNanos != NO_TIME).mapToLong(other -> other.newestNanos).reduce(Long.MAX_VALUE, Math::min);
-range.extendRanges(spanNanos, maxRecordCount / ranges.size());
-}
-return ranges;
-}
+    static List<PreviewRange> findRanges(List<PreviewInput> inputs, long spanNanos, long maxRecordCount)
+            throws InterruptedException {
+        List<PreviewRange> ranges = inputs.stream().map(PreviewRange::new).toList();
+        for (PreviewRange range : ranges) {
+            range.probePartitions(range.listPartitions(), PROBE_RECORDS);
+        }
+        for (PreviewRange range : ranges) {
+            range.maxEndNanos = ranges.stream()
+                    .filter(other -> !other.equals(range) && other.newestNanos != NO_TIME)
+                    .mapToLong(other -> other.newestNanos)
+                    .reduce(Long.MAX_VALUE, Math::min);
+            range.extendRanges(spanNanos, maxRecordCount / ranges.size());
+        }
+        return ranges;
+    }
 
-PreviewSource openSource(long startNanos) { return new PreviewSource(input, ranges, startNanos); }
-
-    
+    PreviewSource openSource(long startNanos) {
+        return new PreviewSource(input, ranges, startNanos);
+    }
 
     long countRecords() {
         return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
@@ -68,18 +74,24 @@ PreviewSource openSource(long startNanos) { return new PreviewSource(input, rang
                 .orElse(Long.MIN_VALUE);
     }
 
-    private List<Integer> listPartitions() { return IntStream.range(0, ranges.size()).boxed().toList(); }
+    private List<Integer> listPartitions() {
+        return IntStream.range(0, ranges.size()).boxed().toList();
+    }
 
-private void extendRanges(long spanNanos, long maxRecordCount) throws InterruptedException {
-List<Integer> pending = listPartitions();
-for (long distance = MIN_PARTITION_RECORDS; !pending.isEmpty() && countRecords() <= maxRecordCount / 2; distance *= 2) {
-probePartitions(pending, distance);
-pending = pending.stream().filter(partition -> !coversSpan(partition, spanNanos)).toList();
-}
-complete = pending.isEmpty();
-}
+    private void extendRanges(long spanNanos, long maxRecordCount) throws InterruptedException {
+        List<Integer> pending = listPartitions();
+        for (long distance = MIN_PARTITION_RECORDS;
+                !pending.isEmpty() && countRecords() <= maxRecordCount / 2;
+                distance *= 2) {
+            probePartitions(pending, distance);
+            pending = pending.stream()
+                    .filter(partition -> !coversSpan(partition, spanNanos))
+                    .toList();
+        }
+        complete = pending.isEmpty();
+    }
 
-private boolean isWholePartition(int partition) {
+    private boolean isWholePartition(int partition) {
         return ranges.get(partition).equals(topic.offsets().get(partition));
     }
 
@@ -87,7 +99,8 @@ private boolean isWholePartition(int partition) {
     private boolean coversSpan(int partition, long spanNanos) {
         return isWholePartition(partition)
                 || (probedNanos[partition] != NO_TIME
-                        && Math.min(newestNanos, maxEndNanos) - probedNanos[partition] > spanNanos + table.latenessNanos());
+                        && Math.min(newestNanos, maxEndNanos) - probedNanos[partition]
+                                > spanNanos + table.latenessNanos());
     }
 
     private void probePartitions(List<Integer> partitions, long distance) throws InterruptedException {

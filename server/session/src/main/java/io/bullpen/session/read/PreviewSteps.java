@@ -35,8 +35,9 @@ final class PreviewSteps {
         return Math.min(
                 MAX_SPAN_NANOS,
                 listAggregates(plan)
-                        .mapToLong(aggregate -> aggregate.window().sizeNanos())
-                        .sum() + plan.root().getDelayNanos());
+                                .mapToLong(aggregate -> aggregate.window().sizeNanos())
+                                .sum()
+                        + plan.root().getDelayNanos());
     }
 
     /**

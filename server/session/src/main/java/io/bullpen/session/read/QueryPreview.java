@@ -1,8 +1,5 @@
 package io.bullpen.session.read;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -12,9 +9,12 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ValueText;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +43,15 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
             Consumer<String> notices)
             throws InterruptedException {
         List<PreviewInput> inputs = new ArrayList<>();
-for (StreamTable table : plan.getStreams()) { inputs.add(new PreviewInput(Topic.describeTopic(log, table.topic()), table, catalog, nowNanos)); }
+        for (StreamTable table : plan.getStreams()) {
+            inputs.add(new PreviewInput(Topic.describeTopic(log, table.topic()), table, catalog, nowNanos));
+        }
         // Twice the window size contains a whole window, however the windows are aligned.
-        List<PreviewRange> ranges = PreviewRange.findRanges(inputs, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)), maxRecordCount);
-        long startNanos = ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
-notices.accept(describeRanges(plan, ranges, startNanos));
+        List<PreviewRange> ranges = PreviewRange.findRanges(
+                inputs, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)), maxRecordCount);
+        long startNanos =
+                ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
+        notices.accept(describeRanges(plan, ranges, startNanos));
         this.notices = notices;
         steps = new PreviewSteps(plan, startNanos);
         dataflow = new LocalDataflow(plan, startNanos, catalog);
@@ -58,13 +62,21 @@ notices.accept(describeRanges(plan, ranges, startNanos));
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
         while (output.isEmpty()) {
-            List<PendingRows> rows = sources.stream().map(PreviewSource::getRows).toList();
-Optional<PreviewSource> slowest = sources.stream().filter(source -> !source.isFinished()).min(Comparator.comparingLong(PreviewSource::computeWatermark));
-Optional<Step> step = steps.takeStep(rows.stream().mapToLong(PendingRows::getMinTimeNanos).min().orElseThrow(), slowest.map(PreviewSource::computeWatermark).orElse(Long.MAX_VALUE));
-if (step.isPresent()) {
-rows.forEach(pending -> pending.beginStep(step.get()));
-dataflow.runStep(step.get(), rows).forEach(output::addChunk);
-} else if (slowest.isEmpty()) { break; } else { slowest.get().fetchRows();
+            List<PendingRows> rows =
+                    sources.stream().map(PreviewSource::getRows).toList();
+            Optional<PreviewSource> slowest = sources.stream()
+                    .filter(source -> !source.isFinished())
+                    .min(Comparator.comparingLong(PreviewSource::computeWatermark));
+            Optional<Step> step = steps.takeStep(
+                    rows.stream().mapToLong(PendingRows::getMinTimeNanos).min().orElseThrow(),
+                    slowest.map(PreviewSource::computeWatermark).orElse(Long.MAX_VALUE));
+            if (step.isPresent()) {
+                rows.forEach(pending -> pending.beginStep(step.get()));
+                dataflow.runStep(step.get(), rows).forEach(output::addChunk);
+            } else if (slowest.isEmpty()) {
+                break;
+            } else {
+                slowest.get().fetchRows();
             }
             checkLimits();
         }
@@ -87,7 +99,11 @@ dataflow.runStep(step.get(), rows).forEach(output::addChunk);
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
-        if (dataflow.getRetainedBytes() + sources.stream().mapToLong(source -> source.getRows().getByteCount()).sum() > (long) MAX_MEBIBYTES << 20) {
+        if (dataflow.getRetainedBytes()
+                        + sources.stream()
+                                .mapToLong(source -> source.getRows().getByteCount())
+                                .sum()
+                > (long) MAX_MEBIBYTES << 20) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the preview needs more than %d MiB; add a filter, shorten its frames, or use CREATE QUERY"
@@ -98,10 +114,15 @@ dataflow.runStep(step.get(), rows).forEach(output::addChunk);
     private static String describeRanges(LogicalPlan plan, List<PreviewRange> ranges, long startNanos) {
         String description = "the preview reads \"%s\" from %s to its newest record"
                 .formatted(
-                        plan.getStreams().stream().map(StreamTable::name).collect(Collectors.joining("\" and \"")), startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos));
+                        plan.getStreams().stream().map(StreamTable::name).collect(Collectors.joining("\" and \"")),
+                        startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos));
         return ranges.stream().allMatch(PreviewRange::isComplete)
                 ? description
                 : "%s; it is limited to %d records and omits windows that begin earlier, so use CREATE QUERY for those"
-                        .formatted(description, ranges.stream().mapToLong(PreviewRange::countRecords).sum());
+                        .formatted(
+                                description,
+                                ranges.stream()
+                                        .mapToLong(PreviewRange::countRecords)
+                                        .sum());
     }
 }

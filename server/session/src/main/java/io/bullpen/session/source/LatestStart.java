@@ -100,8 +100,8 @@ public final class LatestStart {
                         : new OffsetRange(offsets.get(index).start(), firstOffsets.get(index)));
         TailScan earlier = new TailScan(log, executor, table);
         return earlier.scanWatermarks(catalog, nowNanos, earlierOffsets)
-                .thenApply(_ ->
-                        mapPartitions(index -> known.get(index).orElseGet(earlier.getPartition(index)::getEndPoint)));
+                .thenApply(_ -> mapPartitions(index -> known.get(index)
+                        .orElseGet(() -> earlier.getPartition(index).findStartPoint(startNanos))));
     }
 
     private <T> List<T> mapPartitions(IntFunction<T> function) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The newest event time and the watermark of one partition, according to the records scanned so far. */
 final class PartitionTail {
@@ -20,6 +21,9 @@ final class PartitionTail {
 
     /** By event time, the points before the rows that are ahead of their log timestamp and of all earlier rows. */
     private final NavigableMap<Long, SourcePoint> futureRows = new TreeMap<>();
+
+    /** The point before the first record whose outcome depends on an arrival bound that a reader has yet to request. */
+    private @Nullable SourcePoint firstUndecided;
 
     private long nextOffset;
     private long newestNanos = Long.MIN_VALUE;
@@ -54,6 +58,9 @@ final class PartitionTail {
         RecordClassifier.Kind kind = watermark.applyRecord(decodedKind, record, classifier);
         if (kind == RecordClassifier.Kind.ROW || kind == RecordClassifier.Kind.HEARTBEAT) {
             skippedCapNanos = Math.min(skippedCapNanos, classifier.getTimeCapNanos());
+        }
+        if (kind == RecordClassifier.Kind.UNDECIDED && firstUndecided == null) {
+            firstUndecided = new SourcePoint(partition, record.getOffset(), previousNanos);
         }
         if (kind == RecordClassifier.Kind.ROW) {
             long timeNanos = classifier.getTimeNanos();
@@ -98,9 +105,13 @@ final class PartitionTail {
                 Math.min(startNanos - skewNanos, watermark.getNanos() + table.latenessNanos()));
     }
 
-    /** Returns a point before every scanned row at or after {@code startNanos}, which is above the newest time. */
+    /**
+     * Returns a point before every scanned row at or after {@code startNanos}, which is above the newest time.
+     * It is also before every undecided record, because the records below a start point count as accepted.
+     */
     SourcePoint findStartPoint(long startNanos) {
         Map.Entry<Long, SourcePoint> firstRow = futureRows.ceilingEntry(startNanos);
-        return firstRow == null ? getEndPoint() : firstRow.getValue();
+        SourcePoint point = firstRow == null ? getEndPoint() : firstRow.getValue();
+        return firstUndecided != null && firstUndecided.offset() < point.offset() ? firstUndecided : point;
     }
 }

@@ -1,9 +1,9 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
@@ -30,8 +30,8 @@ public enum Feature {
     TAKEOVER,
     RESCALING_TAKEOVER,
     TRUNCATED_CATALOG,
-MERGE_OF_SEVERAL_STREAMS,
-SIDE_OUTPUT_PASS;
+    MERGE_OF_SEVERAL_STREAMS,
+    SIDE_OUTPUT_PASS;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
         return switch (this) {
@@ -88,16 +88,25 @@ SIDE_OUTPUT_PASS;
                 streamTakeovers(catalog)
                         .anyMatch(proposed -> proposed.tasks().size()
                                 != proposed.standbys().getFirst().tasks().size());
-            case EXPIRED_SOURCE -> catalog.listDataflows(SimulatedFeed.TOPIC).stream()
-                        .flatMap(dataflow ->
-                                dataflow.getInput(SimulatedFeed.TOPIC).selectPoints(dataflow.proposeGeneration().recovery().checkpoint().replayPoints()).stream())
+            case EXPIRED_SOURCE ->
+                catalog.listDataflows(SimulatedFeed.TOPIC).stream()
+                        .flatMap(dataflow -> dataflow
+                                .getInput(SimulatedFeed.TOPIC)
+                                .selectPoints(dataflow.proposeGeneration()
+                                        .recovery()
+                                        .checkpoint()
+                                        .replayPoints())
+                                .stream())
                         .anyMatch(point -> point.offset()
                                 < log.listOffsets(SimulatedFeed.TOPIC)
                                         .get(point.partition())
                                         .start());
-            case MERGE_OF_SEVERAL_STREAMS -> catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.listTables().size() > 1 && !dataflow.merges().stream().allMatch(Merge::isPending));
-case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
-case TRUNCATED_CATALOG ->
+            case MERGE_OF_SEVERAL_STREAMS ->
+                catalog.dataflows().values().stream()
+                        .anyMatch(dataflow -> dataflow.listTables().size() > 1
+                                && !dataflow.merges().stream().allMatch(Merge::isPending));
+            case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
+            case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
                                 .getFirst()
                                 .start()

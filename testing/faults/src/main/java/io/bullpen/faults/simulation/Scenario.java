@@ -1,7 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -22,12 +20,14 @@ import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -40,7 +40,7 @@ public final class Scenario {
     private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
     private static final int MAX_STREAM_PAUSE_MILLIS = 12_000;
-private static final int RETENTION_MILLIS = 40_000;
+    private static final int RETENTION_MILLIS = 40_000;
     private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
 
     private final Simulator simulator;
@@ -103,7 +103,9 @@ private static final int RETENTION_MILLIS = 40_000;
                 spillDirectory);
         cluster = new SimulatedCluster(simulator, settings);
         List<String> topics = seed < 0 ? SimulatedFeed.TOPICS : List.of(SimulatedFeed.TOPIC);
-feeds = topics.stream().map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic)).toList();
+        feeds = topics.stream()
+                .map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic))
+                .toList();
         client = new SimulatedClient(simulator, cluster, topics, seed);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
         standbyFaults = new StandbyFaults(simulator, cluster, client);
@@ -138,7 +140,8 @@ feeds = topics.stream().map(topic -> new SimulatedFeed(simulator, cluster.getLog
             scheduleRandomly(random.nextInt(2, 7), standbyFaults::injectFault);
         }
         feeds.forEach(feed -> feed.scheduleRecords(300, DURATION_MILLIS));
-scheduleRandomly(feeds.size() - 1, () -> drawFeed().pauseAllPartitions(random.nextInt(MAX_STREAM_PAUSE_MILLIS)));
+        scheduleRandomly(
+                feeds.size() - 1, () -> drawFeed().pauseAllPartitions(random.nextInt(MAX_STREAM_PAUSE_MILLIS)));
         int faultCount = random.nextInt(hasSpareWorkers ? 5 : 12);
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
         scheduleRandomly(random.nextInt(5), client::changePlans);
@@ -182,11 +185,15 @@ scheduleRandomly(feeds.size() - 1, () -> drawFeed().pauseAllPartitions(random.ne
             feeds.forEach(feed -> cluster.getLog().declareRetention(feed.getTopic(), RETENTION_MILLIS));
         }
         if (random.nextBoolean()) {
-            drawFeed().pausePartition(DURATION_MILLIS); drawFeed().scheduleRecords(100, DURATION_MILLIS);
+            drawFeed().pausePartition(DURATION_MILLIS);
+            drawFeed().scheduleRecords(100, DURATION_MILLIS);
         }
         runFaults(random.nextInt(3));
         simulator.runFor(RETENTION_MILLIS);
-        for (SimulatedFeed feed : feeds) { cluster.getLog().expireRecords(feed.getTopic()); feed.scheduleRecords(50, DURATION_MILLIS); }
+        for (SimulatedFeed feed : feeds) {
+            cluster.getLog().expireRecords(feed.getTopic());
+            feed.scheduleRecords(50, DURATION_MILLIS);
+        }
         cluster.getProcess(cluster.listNodes().getLast()).kill();
         runFaults(random.nextInt(3));
     }
@@ -203,15 +210,20 @@ scheduleRandomly(feeds.size() - 1, () -> drawFeed().pauseAllPartitions(random.ne
     private void inspectCatalog(Catalog catalog) {
         topicFaults.checkFailureCauses(catalog);
         standbyFaults.onCatalog(catalog);
-        catalog.streams().forEach((table, stream) -> boundsByTable.computeIfAbsent(table, _ -> new LinkedHashSet<>()).addAll(stream.arrivalBounds()));
+        catalog.streams()
+                .forEach((table, stream) -> boundsByTable
+                        .computeIfAbsent(table, _ -> new LinkedHashSet<>())
+                        .addAll(stream.arrivalBounds()));
         Arrays.stream(Feature.values())
                 .filter(feature -> feature.occursIn(catalog, cluster.getLog()))
                 .forEach(feature -> reachedFeatures.put(feature, 1L));
     }
 
-    private SimulatedFeed drawFeed() { return feeds.get(feeds.size() == 1 ? 0 : random.nextInt(feeds.size())); }
+    private SimulatedFeed drawFeed() {
+        return feeds.get(feeds.size() == 1 ? 0 : random.nextInt(feeds.size()));
+    }
 
-private void scheduleRandomly(int count, Runnable action) {
+    private void scheduleRandomly(int count, Runnable action) {
         for (int index = 0; index < count; index++) {
             simulator.schedule(random.nextInt(DURATION_MILLIS), action);
         }
@@ -253,7 +265,7 @@ private void scheduleRandomly(int count, Runnable action) {
             case 13 -> {
                 // The source is slow after a failure, so statements arrive during the replay.
                 String topic = drawFeed().getTopic();
-nodes.forEach(name -> cluster.getProcess(name).delayRequests(topic, durationMillis));
+                nodes.forEach(name -> cluster.getProcess(name).delayRequests(topic, durationMillis));
                 process.kill();
                 simulator.schedule(random.nextInt(durationMillis), client::issueStatement);
             }
@@ -327,15 +339,16 @@ nodes.forEach(name -> cluster.getProcess(name).delayRequests(topic, durationMill
     private Catalog restoreExpiredBounds(Catalog catalog) {
         inspectCatalog(catalog);
         List<CatalogChange> changes = new ArrayList<>();
-boundsByTable.forEach((table, bounds) -> {
-List<OffsetRange> retained = cluster.getLog().listOffsets(table);
-        // An extended bound replaces the earlier one with its first offset.
-        List<ArrivalBound> expired = bounds.stream()
-                .filter(bound -> bound.offsets().start()
-                        < retained.get(bound.partition()).start())
-                .toList();
-        changes.add(new CatalogChange.AddArrivalBounds(table, expired)); });
-return catalog.apply(changes);
+        boundsByTable.forEach((table, bounds) -> {
+            List<OffsetRange> retained = cluster.getLog().listOffsets(table);
+            // An extended bound replaces the earlier one with its first offset.
+            List<ArrivalBound> expired = bounds.stream()
+                    .filter(bound -> bound.offsets().start()
+                            < retained.get(bound.partition()).start())
+                    .toList();
+            changes.add(new CatalogChange.AddArrivalBounds(table, expired));
+        });
+        return catalog.apply(changes);
     }
 
     private void checkRecordCounts() {

@@ -73,21 +73,21 @@ final class SimulatedClient {
             "SELECT name, window_end, SUM(amount) AS s FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.7' SECOND,"
                     + " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end");
 
-    
     /** Each can stand for the table {@code events} in a query. {@code $1}, {@code $2} and {@code $3} are streams. */
-private static final List<String> COMBINATIONS = List.of(
-"SELECT * FROM $1 UNION ALL SELECT * FROM $2",
-"SELECT * FROM $1 UNION ALL SELECT * FROM $2 WHERE amount > 2 UNION ALL SELECT * FROM $3",
-"SELECT l.name, l.amount + r.amount AS amount, l.event_time FROM $1 l ASOF JOIN $2 r ON l.name = r.name AND l.event_time >= r.event_time",
-"SELECT l.name, r.amount, l.event_time FROM $1 l ASOF LEFT JOIN $2 r ON l.name = r.name AND l.event_time > r.event_time TOLERANCE INTERVAL '1' SECOND");
+    private static final List<String> COMBINATIONS = List.of(
+            "SELECT * FROM $1 UNION ALL SELECT * FROM $2",
+            "SELECT * FROM $1 UNION ALL SELECT * FROM $2 WHERE amount > 2 UNION ALL SELECT * FROM $3",
+            "SELECT l.name, l.amount + r.amount AS amount, l.event_time FROM $1 l ASOF JOIN $2 r ON l.name = r.name AND l.event_time >= r.event_time",
+            "SELECT l.name, r.amount, l.event_time FROM $1 l ASOF LEFT JOIN $2 r ON l.name = r.name AND l.event_time > r.event_time TOLERANCE INTERVAL '1' SECOND");
 
-private static final String INTERVAL_JOIN = "SELECT l.name, l.amount, r.event_time FROM $1 l %s JOIN $2 r ON l.name = r.name AND l.amount = r.amount AND r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time + INTERVAL '2' SECOND";
+    private static final String INTERVAL_JOIN =
+            "SELECT l.name, l.amount, r.event_time FROM $1 l INNER JOIN $2 r ON l.name = r.name AND l.amount = r.amount AND r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time + INTERVAL '2' SECOND";
 
-private final List<String> queries;
-private final Simulator simulator;
+    private final List<String> queries;
+    private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final List<String> streams;
-private final RandomGenerator random;
+    private final RandomGenerator random;
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
 
@@ -108,19 +108,20 @@ private final RandomGenerator random;
                 : Stream.concat(QUERIES.stream(), FURTHER_QUERIES.stream()).toList();
         this.simulator = simulator;
         this.cluster = cluster;
-this.streams = streams;
+        this.streams = streams;
         random = simulator.getRandom();
     }
 
     /** Creates the tables and one query that is never dropped. Requires a leader and no faults. */
     void createSchema() {
-for (String stream : streams) {
-        simulator.awaitResult(cluster.executeStatement(
-                """
+        for (String stream : streams) {
+            simulator.awaitResult(cluster.executeStatement("""
                 CREATE TABLE %s (name VARCHAR NOT NULL, amount BIGINT, event_time TIMESTAMP(3) NOT NULL,
                   WATERMARK FOR event_time AS event_time - INTERVAL '%s' SECOND)
                 WITH ('connector' = 'kafka', 'topic' = '%1$s', 'format' = 'json', 'idle-timeout' = '%s')
-                """.formatted(stream, random.nextInt(4) == 0 ? "4" : "0.5", random.nextInt(3) == 0 ? "1 s" : "off")));}
+                """.formatted(
+                            stream, random.nextInt(4) == 0 ? "4" : "0.5", random.nextInt(3) == 0 ? "1 s" : "off")));
+        }
         simulator.awaitResult(
                 cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
         simulator.awaitResult(reloadReferenceTable());
@@ -267,12 +268,15 @@ for (String stream : streams) {
     }
 
     CompletableFuture<?> advanceWatermark(long offsetMillis) {
-return CompletableFuture.allOf(streams.stream().map(stream -> advanceWatermark(stream, offsetMillis)).toArray(CompletableFuture<?>[]::new));
-}
+        return CompletableFuture.allOf(streams.stream()
+                .map(stream -> advanceWatermark(stream, offsetMillis))
+                .toArray(CompletableFuture<?>[]::new));
+    }
 
-private CompletableFuture<?> advanceWatermark(String stream, long offsetMillis) {
+    private CompletableFuture<?> advanceWatermark(String stream, long offsetMillis) {
         String time = formatTime(offsetMillis);
-        return cluster.executeStatement("ALTER TABLE " + stream + " ADVANCE WATERMARK TO TIMESTAMP '" + time + "' FORCE");
+        return cluster.executeStatement(
+                "ALTER TABLE " + stream + " ADVANCE WATERMARK TO TIMESTAMP '" + time + "' FORCE");
     }
 
     void changeTableOptions() {
@@ -348,25 +352,33 @@ private CompletableFuture<?> advanceWatermark(String stream, long offsetMillis) 
         return catalog;
     }
 
-    private String drawStream() { return streams.get(streams.size() == 1 ? 0 : random.nextInt(streams.size())); }
+    private String drawStream() {
+        return streams.get(streams.size() == 1 ? 0 : random.nextInt(streams.size()));
+    }
 
-private String drawQuery() { return drawQuery(streams); }
+    private String drawQuery() {
+        return drawQuery(streams);
+    }
 
-/** Returns a query on some of the {@code candidates}. */
-private String drawQuery(List<String> candidates) {
-String query = queries.get(random.nextInt(queries.size()));
-if (streams.size() == 1) { return query; }
-String combination = COMBINATIONS.get(random.nextInt(COMBINATIONS.size()));
-String template = switch (random.nextInt(6)) {
-case 0, 1 -> query.replace("events", "$1");
-case 2 -> combination;
-case 3 -> INTERVAL_JOIN.formatted(random.nextBoolean() ? "LEFT" : "INNER");
-default -> "WITH combined AS (%s) %s".formatted(combination, query.replace("events", "combined"));
-};
-int firstIndex = random.nextInt(2);
-for (int number = 1; number <= 3; number++) { template = template.replace("$" + number, candidates.get((firstIndex + number) % candidates.size())); }
-return template;
-}
+    /** Returns a query on some of the {@code candidates}. */
+    private String drawQuery(List<String> candidates) {
+        String query = queries.get(random.nextInt(queries.size()));
+        if (streams.size() == 1) {
+            return query;
+        }
+        String combination = COMBINATIONS.get(random.nextInt(COMBINATIONS.size()));
+        String template = switch (random.nextInt(6)) {
+            case 0, 1 -> query.replace("events", "$1");
+            case 2 -> combination;
+            case 3 -> random.nextBoolean() ? INTERVAL_JOIN.replace("INNER", "LEFT") : INTERVAL_JOIN;
+            default -> "WITH combined AS (%s) %s".formatted(combination, query.replace("events", "combined"));
+        };
+        int firstIndex = random.nextInt(2);
+        for (int number = 1; number <= 3; number++) {
+            template = template.replace("$" + number, candidates.get((firstIndex + number) % candidates.size()));
+        }
+        return template;
+    }
 
     private String formatTime(long offsetMillis) {
         return Instant.ofEpochMilli(simulator.getEpochMillis() + offsetMillis)

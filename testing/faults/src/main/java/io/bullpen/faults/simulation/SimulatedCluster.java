@@ -131,6 +131,7 @@ public final class SimulatedCluster {
             case Statement.CreateTable table -> editor.createTable(table, _ -> {});
             case Statement.CreateQuery query -> editor.createQueries(List.of(query), USER, _ -> {});
             case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
+            case Statement.Drop drop when drop.kind() == Statement.ObjectKind.TABLE -> editor.dropTable(drop, _ -> {});
             case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);
             case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});
             case Statement.AddColumn add -> editor.addColumn(add, _ -> {});

@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import java.util.Collections;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
@@ -8,6 +7,7 @@ import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.Simulator;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -16,15 +16,15 @@ import java.util.random.RandomGenerator;
 final class SimulatedFeed {
     static final String TOPIC = "events";
 
-/** The streams of a scenario that has several. In a dataflow, {@link #TOPIC} can be the first, the middle or the last one. */
-static final List<String> TOPICS = List.of(TOPIC, "bids", "quotes");
+    /** The streams of a scenario that has several. In a dataflow, {@link #TOPIC} can be the first, the middle or the last one. */
+    static final List<String> TOPICS = List.of(TOPIC, "bids", "quotes");
 
     static final int KEY_COUNT = 8;
     private static final int MAX_TRANSACTION_MILLIS = 2000;
 
     private final Simulator simulator;
     private final SimulatedLog log;
-private final String topic;
+    private final String topic;
     private final RandomGenerator random;
     private final int timeResolutionMillis;
     private final boolean sendsMostlyHeartbeats;
@@ -35,7 +35,7 @@ private final String topic;
     SimulatedFeed(Simulator simulator, SimulatedLog log, String topic) {
         this.simulator = simulator;
         this.log = log;
-this.topic = topic;
+        this.topic = topic;
         random = simulator.getRandom();
         timeResolutionMillis = random.nextBoolean() ? 1 : 500;
         sendsMostlyHeartbeats = random.nextInt(5) == 0;
@@ -49,9 +49,11 @@ this.topic = topic;
         }
     }
 
-    String getTopic() { return topic; }
+    String getTopic() {
+        return topic;
+    }
 
-void addPartition() {
+    void addPartition() {
         pausedUntilMillis.add(0L);
         log.ensureTopic(topic, pausedUntilMillis.size());
     }
@@ -60,9 +62,11 @@ void addPartition() {
         pausedUntilMillis.set(random.nextInt(pausedUntilMillis.size()), simulator.getElapsedMillis() + durationMillis);
     }
 
-    void pauseAllPartitions(long durationMillis) { Collections.fill(pausedUntilMillis, simulator.getElapsedMillis() + durationMillis); }
+    void pauseAllPartitions(long durationMillis) {
+        Collections.fill(pausedUntilMillis, simulator.getElapsedMillis() + durationMillis);
+    }
 
-void scheduleRecords(int recordCount, int durationMillis) {
+    void scheduleRecords(int recordCount, int durationMillis) {
         for (int index = 0; index < recordCount; index++) {
             simulator.schedule(random.nextInt(durationMillis), this::appendRecord);
         }

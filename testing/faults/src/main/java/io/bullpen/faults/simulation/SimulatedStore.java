@@ -34,16 +34,20 @@ record SimulatedStore(SimulatedLog log, boolean includesExpired) implements Reco
         Namespace namespace = Namespace.DEFAULT;
         LogService client = log.connect(new SimulatedProcess(simulator));
         for (String table : snapshot.catalog().streams().keySet()) {
-for (LogPartition partition : List.of(namespace.getLatePartition(table), namespace.getRejectedPartition(table))) {
-simulator.awaitResult(PartitionScanner.scanAll(client, Runnable::run, partition, _ -> {})); }}
+            for (LogPartition partition :
+                    List.of(namespace.getLatePartition(table), namespace.getRejectedPartition(table))) {
+                simulator.awaitResult(PartitionScanner.scanAll(client, Runnable::run, partition, _ -> {}));
+            }
+        }
         return Auditor.auditRecords(this, namespace, snapshot, period);
     }
 
     @Override
     public List<OffsetRange> listOffsets(String topic) {
         return log.listOffsets(topic).stream()
-                .map(range ->
-                        includesExpired && SimulatedFeed.TOPICS.contains(topic) ? new OffsetRange(0, range.end()) : range)
+                .map(range -> includesExpired && SimulatedFeed.TOPICS.contains(topic)
+                        ? new OffsetRange(0, range.end())
+                        : range)
                 .toList();
     }
 

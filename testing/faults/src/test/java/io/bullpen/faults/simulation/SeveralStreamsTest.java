@@ -1,16 +1,17 @@
 package io.bullpen.faults.simulation;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.catalog.DataflowEntry;
-import java.util.List;
-import io.bullpen.environment.log.LogPartition;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogPartition;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The query {@code spreads} joins {@code events} to {@code quotes}, and is the first to read either. */
 class SeveralStreamsTest extends ClusterFixture {
@@ -38,12 +39,15 @@ class SeveralStreamsTest extends ClusterFixture {
     @Test
     void sharesOneDataflowAmongQueriesWithTheSameStreams() {
         runBothFeeds(5000);
-        execute("CREATE QUERY names WITH ('start' = 'earliest') AS SELECT name FROM quotes UNION ALL SELECT name FROM events");
+        execute(
+                "CREATE QUERY names WITH ('start' = 'earliest') AS SELECT name FROM quotes UNION ALL SELECT name FROM events");
         cluster.getProcess("worker").kill();
         cluster.startWorker("worker", 3);
         runBothFeeds(15_000);
 
-        assertThat(getCatalog().dataflows().values()).map(DataflowEntry::listTables).containsExactly(List.of("events", "quotes"));
+        assertThat(getCatalog().dataflows().values())
+                .map(DataflowEntry::listTables)
+                .containsExactly(List.of("events", "quotes"));
         assertOutputIsCurrent("names");
         assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
         assertThat(countRecords("bullpen.late.quotes")).isEqualTo(2);
@@ -88,7 +92,8 @@ class SeveralStreamsTest extends ClusterFixture {
         stallJoin();
         execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
         assertThatThrownBy(() -> execute("DROP TABLE quotes")).hasMessageContaining("is read by spreads");
-        execute("DROP QUERY spreads PURGE");
+        execute("DROP QUERY spreads");
+        simulator.runUntil(() -> getCatalog().listDataflows("quotes").isEmpty(), 2000);
         execute("DROP TABLE quotes");
         runFeed(5000);
         appendEvent(0, 5000);
@@ -128,7 +133,11 @@ class SeveralStreamsTest extends ClusterFixture {
         appendEvent(0, "rare", 0);
         runBothFeeds(3000);
 
-        assertThat(readResults("spreads")).filteredOn(row -> row.contains("rare")).singleElement().asString().doesNotContain("null");
+        assertThat(readResults("spreads"))
+                .filteredOn(row -> row.contains("rare"))
+                .singleElement()
+                .asString()
+                .doesNotContain("null");
         assertOutputEqualsReference();
         assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY spreads AS " + TOTALS))
                 .hasMessageContaining("from events and quotes to events");

@@ -6,7 +6,6 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.plan.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,7 +25,7 @@ final class InputKeys {
      */
     InputKeys(SourceBranch branch, boolean ignoresConditions, RowOperators factory) {
         LogicalNode input = ignoresConditions ? pruneNode(branch.input(), collectNames(branch.keys())) : branch.input();
-operators = branch.buildKeyPlan(input).listNodes().stream()
+        operators = branch.buildKeyPlan(input).listNodes().stream()
                 .map(step -> factory.createOperator(step, Long.MIN_VALUE))
                 .toList();
     }

@@ -67,16 +67,23 @@ public final class InputSelection implements SourceSelector {
     }
 
     /** Returns the selector of the rows of {@code table} that {@code queries} need. */
-    public static SourceSelector createSelector(String table, List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
+    public static SourceSelector createSelector(
+            String table, List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
         RowOperators factory = new RowOperators(references, Parallelism.CALLING_THREAD);
         List<SampledQuery> sampled = new ArrayList<>();
         for (ReferenceQuery query : queries) {
             List<SourceBranch> branches = SourceBranch.listBranches(query.plan());
-if (query.keyFilter() == null || branches.isEmpty()) { return ALL_ROWS; }
-for (SourceBranch branch : branches) {
-if (branch.input().findStream().name().equals(table)) {
-sampled.add(new SampledQuery(new InputKeys(branch, true, factory), new InputKeys(branch, false, factory), query.keyFilter()));
-}}
+            if (query.keyFilter() == null || branches.isEmpty()) {
+                return ALL_ROWS;
+            }
+            for (SourceBranch branch : branches) {
+                if (branch.input().findStream().name().equals(table)) {
+                    sampled.add(new SampledQuery(
+                            new InputKeys(branch, true, factory),
+                            new InputKeys(branch, false, factory),
+                            query.keyFilter()));
+                }
+            }
         }
         return new InputSelection(sampled, references);
     }
@@ -85,13 +92,14 @@ sampled.add(new SampledQuery(new InputKeys(branch, true, factory), new InputKeys
      * Returns the function from a plan to its result keys in {@code rowsByTable}, each with the number of rows that a selector
      * would evaluate for it. There are none unless the plan has {@linkplain SourceBranch source branches}.
      */
-    public static Function<LogicalPlan, Map<List<@Nullable Object>, Integer>> createKeyCounter(Map<String, List<EventRow>> rowsByTable, Map<String, ReferenceEntry> references) {
+    public static Function<LogicalPlan, Map<List<@Nullable Object>, Integer>> createKeyCounter(
+            Map<String, List<EventRow>> rowsByTable, Map<String, ReferenceEntry> references) {
         RowOperators factory = new RowOperators(references, Parallelism.CALLING_THREAD);
         return plan -> {
-            
             Map<List<@Nullable Object>, Integer> rowCounts = new HashMap<>();
             for (SourceBranch branch : SourceBranch.listBranches(plan)) {
-List<EventRow> rows = rowsByTable.getOrDefault(branch.input().findStream().name(), List.of());
+                List<EventRow> rows =
+                        rowsByTable.getOrDefault(branch.input().findStream().name(), List.of());
                 for (EventRow key : new InputKeys(branch, false, factory).computeKeys(rows)) {
                     if (BoxedValues.findError(key.values()) == null) {
                         rowCounts.put(Arrays.asList(key.values()), 0);

@@ -1,14 +1,11 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code node} that processes the rows of {@code input} separately for each value of {@code keys}. */
@@ -31,10 +28,6 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
         }
         return keyedNodes;
     }
-
-    
-
-    
 
     /** Creates an operator that keeps the input rows whose key satisfies {@code keyFilter}. */
     RowOperator createKeyFilter(Predicate<List<@Nullable Object>> keyFilter) {

@@ -1,17 +1,18 @@
 package io.bullpen.reference.execution;
 
-import java.util.ArrayList;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import io.bullpen.plan.expression.NamedExpression;
+import java.util.stream.IntStream;
+
 /** A part of a plan without keyed nodes, whose rows affect only the results that have their {@code keys} as the result key. */
 record SourceBranch(LogicalNode input, List<Expression> keys) {
     /** Returns a branch for each scan of {@code plan}, or none if a source row can affect several result keys. */
@@ -33,7 +34,10 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                 .toList();
         return new LogicalPlan(
                 new LogicalNode.Project(source, columns),
-                columns.stream().map(column -> new Column(column.name(), column.expression().type(), true)).toList());
+                columns.stream()
+                        .map(column ->
+                                new Column(column.name(), column.expression().type(), true))
+                        .toList());
     }
 
     /** Adds the branches that determine the {@code keys} of the rows of {@code node}, or returns false. */
@@ -47,16 +51,25 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
             case LogicalNode.WindowAggregate window -> traceColumns(window.input(), window.keys(), keys, branches);
             case LogicalNode.Over over -> over.keys().containsAll(keys) && traceKeys(over.input(), keys, branches);
             case LogicalNode.Union union -> union.inputs().stream().allMatch(input -> traceKeys(input, keys, branches));
-            case LogicalNode.StreamJoin join -> join.leftKeys().containsAll(keys)
-                    && traceKeys(join.left(), keys, branches)
-                    && traceKeys(join.right(), keys.stream().map(key -> join.rightKeys().get(join.leftKeys().indexOf(key))).toList(), branches);
+            case LogicalNode.StreamJoin join ->
+                join.leftKeys().containsAll(keys)
+                        && traceKeys(join.left(), keys, branches)
+                        && traceKeys(
+                                join.right(),
+                                keys.stream()
+                                        .map(key -> join.rightKeys()
+                                                .get(join.leftKeys().indexOf(key)))
+                                        .toList(),
+                                branches);
             default -> false;
         };
     }
 
-    private static boolean traceColumns(LogicalNode input, List<NamedExpression> columns, List<Expression> keys, List<SourceBranch> branches) {
+    private static boolean traceColumns(
+            LogicalNode input, List<NamedExpression> columns, List<Expression> keys, List<SourceBranch> branches) {
         Map<Expression, Expression> definitions = new HashMap<>();
-        columns.forEach(column -> definitions.put(new ColumnReference(column.name(), column.expression().type()), column.expression()));
+        columns.forEach(column -> definitions.put(
+                new ColumnReference(column.name(), column.expression().type()), column.expression()));
         return definitions.keySet().containsAll(Expressions.collectColumns(keys))
                 && traceKeys(input, Expressions.substituteAll(keys, definitions), branches);
     }
@@ -64,7 +77,8 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
     private static boolean isStateless(LogicalNode node) {
         return switch (node) {
             case LogicalNode.Scan _ -> true;
-            case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.LookupJoin _ -> isStateless(node.getInputs().getFirst());
+            case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.LookupJoin _ ->
+                isStateless(node.getInputs().getFirst());
             default -> false;
         };
     }

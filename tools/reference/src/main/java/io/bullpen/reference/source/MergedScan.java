@@ -1,19 +1,20 @@
 package io.bullpen.reference.source;
 
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.execution.Parallelism;
+import io.bullpen.reference.execution.SourceSelector;
+import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.bullpen.reference.execution.EventRow;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.bullpen.reference.execution.Parallelism;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import io.bullpen.reference.store.RecordStore;
-import io.bullpen.reference.execution.SourceSelector;
-import io.bullpen.plan.table.StreamTable;
+import org.jspecify.annotations.Nullable;
+
 /** Reads several streams once, and returns their rows in batches that end at the lowest of their watermarks. */
 public final class MergedScan implements AutoCloseable {
     private final List<Input> inputs = new ArrayList<>();
@@ -56,9 +57,15 @@ public final class MergedScan implements AutoCloseable {
         }
     }
 
-    public MergedScan(RecordStore store, List<SourceSnapshot> sources, Function<StreamTable, SourceSelector> selectors, Parallelism parallelism) {
+    public MergedScan(
+            RecordStore store,
+            List<SourceSnapshot> sources,
+            Function<StreamTable, SourceSelector> selectors,
+            Parallelism parallelism) {
         for (SourceSnapshot source : sources) {
-            inputs.add(new Input(source.table().name(), new OrderedScan(store, source, selectors.apply(source.table()), parallelism)));
+            inputs.add(new Input(
+                    source.table().name(),
+                    new OrderedScan(store, source, selectors.apply(source.table()), parallelism)));
         }
     }
 
@@ -68,12 +75,20 @@ public final class MergedScan implements AutoCloseable {
         if (next.isEmpty()) {
             return null;
         }
-        next.get().readBatch(findLowest(input -> input.finished).map(input -> input.watermarkNanos).orElse(Long.MAX_VALUE));
+        next.get()
+                .readBatch(findLowest(input -> input.finished)
+                        .map(input -> input.watermarkNanos)
+                        .orElse(Long.MAX_VALUE));
         Input lowest = findLowest(_ -> true).orElseThrow();
         Batch batch = new Batch(new HashMap<>(), lowest.watermarkNanos, new HashMap<>(), new HashMap<>());
         for (Input input : inputs) {
             batch.rows().put(input.table, takeItems(input.rows, row -> row.timeNanos() < batch.watermarkNanos()));
-            batch.excludedRecords().put(input.table, takeItems(input.excludedRecords, record -> inputs.size() == 1 || record.watermarkNanos() <= batch.watermarkNanos()));
+            batch.excludedRecords()
+                    .put(
+                            input.table,
+                            takeItems(
+                                    input.excludedRecords,
+                                    record -> inputs.size() == 1 || record.watermarkNanos() <= batch.watermarkNanos()));
             batch.optionalRecords().put(input.table, takeItems(input.excludedRecords, _ -> lowest.finished));
         }
         return batch;

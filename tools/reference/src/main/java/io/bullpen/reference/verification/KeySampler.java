@@ -32,12 +32,14 @@ final class KeySampler {
     KeySampler(VerificationContext context, List<SourceSnapshot> sources, List<QueryVersions> queries) {
         sample = Objects.requireNonNull(context.options().sample());
         recordCount = sources.stream().mapToLong(SourceSnapshot::countRecords).sum();
-Map<String, List<EventRow>> rowsByTable = new HashMap<>();
-for (SourceSnapshot source : sources) {
-rowsByTable.put(source.table().name(), SourceSample.readRows(context.store(), source, (int) (COUNTED_ROW_COUNT * source.countRecords() / Math.max(1, recordCount))));
-}
-sampledRowCount = rowsByTable.values().stream().mapToInt(List::size).sum();
-keyCounter = InputSelection.createKeyCounter(rowsByTable, context.catalog().references());
+        Map<String, List<EventRow>> rowsByTable = new HashMap<>();
+        for (SourceSnapshot source : sources) {
+            rowsByTable.put(source.table().name(), SourceSample.readRows(context.store(), source, (int)
+                    (COUNTED_ROW_COUNT * source.countRecords() / Math.max(1, recordCount))));
+        }
+        sampledRowCount = rowsByTable.values().stream().mapToInt(List::size).sum();
+        keyCounter =
+                InputSelection.createKeyCounter(rowsByTable, context.catalog().references());
         hotKey = queries.stream()
                 .map(query -> query.getNewest().query().plan())
                 .sorted(Comparator.comparing(plan -> !QuerySample.isUnfilteredFrame(plan)))

@@ -1,10 +1,7 @@
 package io.bullpen.reference.verification;
 
-import java.util.Comparator;
-import io.bullpen.catalog.DataflowInput;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
@@ -12,11 +9,13 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.store.LogRecordStore;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -127,10 +126,11 @@ public final class OutputVerifier {
         Set<String> sourceTopics = new TreeSet<>();
         for (QueryVersions query : queries) {
             outputTopics.add(query.getTopic());
-for (StreamTable table : query.getStreams()) {
-            outputTopics.add(namespace.getLatePartition(table.name()).topic());
-            outputTopics.add(namespace.getRejectedPartition(table.name()).topic());
-            sourceTopics.add(table.topic());}
+            for (StreamTable table : query.getStreams()) {
+                outputTopics.add(namespace.getLatePartition(table.name()).topic());
+                outputTopics.add(namespace.getRejectedPartition(table.name()).topic());
+                sourceTopics.add(table.topic());
+            }
         }
         Map<String, List<OffsetRange>> ranges = new ConcurrentHashMap<>();
         options.parallelism().forEach(outputTopics, topic -> ranges.put(topic, store.listOffsets(topic)));
@@ -141,25 +141,37 @@ for (StreamTable table : query.getStreams()) {
 
     private VerificationReport compareQueries(
             VerificationContext context, Set<String> resultTopics, List<String> omissions) {
-        Map<List<DataflowInput>, List<QueryVersions>> queriesByInputs = QueryVersions.listAll(context.catalog()).stream()
-                .filter(query -> resultTopics.contains(query.getTopic()))
-                .collect(Collectors.groupingBy(query -> DataflowInput.listInputs(query.getNewest().query().plan()), LinkedHashMap::new, Collectors.toList()));
-        // The side outputs of a stream are compared once, with the running queries that wait for the fewest other streams.
-List<List<QueryVersions>> groups = new ArrayList<>(queriesByInputs.values());
-groups.sort(Comparator.<List<QueryVersions>, Boolean>comparing(group -> group.stream().allMatch(QueryVersions::isDropped)).thenComparingInt(group -> group.getFirst().getStreams().size()));
-Set<String> comparedTables = new HashSet<>();
-VerificationReport report = VerificationReport.createEmpty(options, omissions);
-for (List<QueryVersions> group : groups) {
-List<DataflowInput> inputs = DataflowInput.listInputs(group.getFirst().getNewest().query().plan());
-List<SideOutputComparison> sideOutputs = inputs.stream().filter(input -> comparedTables.add(input.table())).map(input -> new SideOutputComparison(context, input.table(), inputs)).toList();
-report = report.mergeWith(compareGroup(context, group, sideOutputs));
-}
-return report;
+        Map<List<DataflowInput>, List<QueryVersions>> queriesByInputs =
+                QueryVersions.listAll(context.catalog()).stream()
+                        .filter(query -> resultTopics.contains(query.getTopic()))
+                        .collect(Collectors.groupingBy(
+                                query -> DataflowInput.listInputs(
+                                        query.getNewest().query().plan()),
+                                LinkedHashMap::new,
+                                Collectors.toList()));
+        // The side outputs of a stream are compared once, with the running queries that wait for the fewest other
+        // streams.
+        List<List<QueryVersions>> groups = new ArrayList<>(queriesByInputs.values());
+        groups.sort(Comparator.<List<QueryVersions>, Boolean>comparing(
+                        group -> group.stream().allMatch(QueryVersions::isDropped))
+                .thenComparingInt(group -> group.getFirst().getStreams().size()));
+        Set<String> comparedTables = new HashSet<>();
+        VerificationReport report = VerificationReport.createEmpty(options, omissions);
+        for (List<QueryVersions> group : groups) {
+            List<DataflowInput> inputs = DataflowInput.listInputs(
+                    group.getFirst().getNewest().query().plan());
+            List<SideOutputComparison> sideOutputs = inputs.stream()
+                    .filter(input -> comparedTables.add(input.table()))
+                    .map(input -> new SideOutputComparison(context, input.table(), inputs))
+                    .toList();
+            report = report.mergeWith(compareGroup(context, group, sideOutputs));
+        }
+        return report;
     }
 
-    private VerificationReport compareGroup(VerificationContext context, List<QueryVersions> queries, List<SideOutputComparison> sideOutputs) {
-        VerificationReport report = new VerificationPass(context, queries, sideOutputs)
-                .compareOutput(isMemoryLow);
+    private VerificationReport compareGroup(
+            VerificationContext context, List<QueryVersions> queries, List<SideOutputComparison> sideOutputs) {
+        VerificationReport report = new VerificationPass(context, queries, sideOutputs).compareOutput(isMemoryLow);
         int queriesPerPass = report.rowCounts().size();
         while (report.differences().isEmpty() && report.rowCounts().size() < queries.size()) {
             List<QueryVersions> candidates = queries.stream()

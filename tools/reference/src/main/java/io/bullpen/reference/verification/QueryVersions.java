@@ -53,7 +53,9 @@ public record QueryVersions(List<QueryEntry> entries) {
         return getNewest().topic();
     }
 
-    List<StreamTable> getStreams() { return getNewest().query().plan().getStreams(); }
+    List<StreamTable> getStreams() {
+        return getNewest().query().plan().getStreams();
+    }
 
     boolean isDropped() {
         return !getNewest().isCurrent();

@@ -1,10 +1,10 @@
 package io.bullpen.reference.verification;
 
-import io.bullpen.catalog.DataflowInput;
-import io.bullpen.reference.source.MergedScan;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.reference.source.MergedScan;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.source.SourceSnapshot;
@@ -15,14 +15,14 @@ import java.util.OptionalLong;
 /** Compares the late and rejected outputs of one stream with the reference's classification. */
 final class SideOutputComparison {
     private final String table;
-private final TopicComparison late;
+    private final TopicComparison late;
     private final TopicComparison rejected;
     /** By source partition, the offset from which the side outputs must be complete. No query need read below it. */
     private final long[] firstRequiredOffsets;
 
     /** Records are required only while a query on {@code inputs}, which include {@code table}, is running. */
-SideOutputComparison(VerificationContext context, String table, List<DataflowInput> inputs) {
-this.table = table;
+    SideOutputComparison(VerificationContext context, String table, List<DataflowInput> inputs) {
+        this.table = table;
         late = TopicComparison.ofSideOutput(
                 context, context.namespace().getLatePartition(table), SideRecords::normalizeExcluded);
         rejected = TopicComparison.ofSideOutput(
@@ -58,16 +58,18 @@ this.table = table;
     }
 
     void compareRecords(MergedScan.Batch batch) {
-for (RecordOutcome.Excluded excluded : batch.excludedRecords().getOrDefault(table, List.of())) {
-expectRecord(excluded, excluded.record().offset() >= firstRequiredOffsets[excluded.partition()]);
-}
-batch.optionalRecords().getOrDefault(table, List.of()).forEach(excluded -> expectRecord(excluded, /* required= */ false));
-late.readAhead();
-rejected.readAhead();
-}
+        for (RecordOutcome.Excluded excluded : batch.excludedRecords().getOrDefault(table, List.of())) {
+            expectRecord(excluded, excluded.record().offset() >= firstRequiredOffsets[excluded.partition()]);
+        }
+        batch.optionalRecords()
+                .getOrDefault(table, List.of())
+                .forEach(excluded -> expectRecord(excluded, /* required= */ false));
+        late.readAhead();
+        rejected.readAhead();
+    }
 
-private void expectRecord(RecordOutcome.Excluded excluded, boolean required) {
-TopicComparison topic = excluded.reason() == RecordOutcome.Reason.LATE ? late : rejected;
-topic.expectSideRecord(SideRecords.formatExcluded(excluded), required);
-}
+    private void expectRecord(RecordOutcome.Excluded excluded, boolean required) {
+        TopicComparison topic = excluded.reason() == RecordOutcome.Reason.LATE ? late : rejected;
+        topic.expectSideRecord(SideRecords.formatExcluded(excluded), required);
+    }
 }

@@ -1,6 +1,5 @@
 package io.bullpen.reference.verification;
 
-import io.bullpen.reference.source.MergedScan;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
@@ -13,8 +12,7 @@ import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.execution.RowOutput;
 import io.bullpen.reference.expression.TimeValues;
-import io.bullpen.reference.source.OrderedScan;
-import io.bullpen.reference.source.RecordOutcome;
+import io.bullpen.reference.source.MergedScan;
 import io.bullpen.reference.source.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,7 +49,9 @@ final class VerificationPass {
         parallelism = context.options().parallelism();
         tables = candidates.getFirst().getStreams();
         Catalog catalog = context.catalog();
-        List<SourceSnapshot> sources = tables.stream().map(table -> SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()))).toList();
+        List<SourceSnapshot> sources = tables.stream()
+                .map(table -> SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic())))
+                .toList();
         KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, sources, candidates) : null;
         candidates.forEach(query ->
                 queries.add(new QueryComparison(context, query, sampler == null ? null : sampler.drawSample(query))));
@@ -59,7 +59,10 @@ final class VerificationPass {
                 .flatMap(QueryComparison::streamReferenceQueries)
                 .toList();
         tree = new QueryTree(referenceQueries, catalog.references(), parallelism);
-        scan = new MergedScan(context.store(), sources, table -> InputSelection.createSelector(table.name(), referenceQueries, catalog.references()),
+        scan = new MergedScan(
+                context.store(),
+                sources,
+                table -> InputSelection.createSelector(table.name(), referenceQueries, catalog.references()),
                 parallelism);
         errors = context.options().samplesKeys()
                 ? null
@@ -153,8 +156,12 @@ final class VerificationPass {
                 queries.stream()
                         .mapToLong(query -> query.getTopic().getKeyCount())
                         .sum(),
-                sideOutputs.stream().mapToLong(comparison -> comparison.getLate().getMatchedCount()).sum(),
-                sideOutputs.stream().mapToLong(comparison -> comparison.getRejected().getMatchedCount()).sum(),
+                sideOutputs.stream()
+                        .mapToLong(comparison -> comparison.getLate().getMatchedCount())
+                        .sum(),
+                sideOutputs.stream()
+                        .mapToLong(comparison -> comparison.getRejected().getMatchedCount())
+                        .sum(),
                 errors == null ? 0 : Math.min(errors.getMatchedCount(), expectedErrorCount),
                 context.options().sample(),
                 listDifferences(),
