@@ -54,6 +54,7 @@ final class ArrivalOrderPlanner {
                     PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.WholeKey _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> false;
         };
@@ -73,6 +74,7 @@ final class ArrivalOrderPlanner {
                     PhysicalOperator.Combining _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Over _,
+                    PhysicalOperator.WholeKey _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> mergesInOrder(consumer, inOrder);
         });
@@ -89,6 +91,7 @@ final class ArrivalOrderPlanner {
                         PhysicalOperator.RowWise _,
                         PhysicalOperator.Exchange _,
                         PhysicalOperator.Over _,
+                        PhysicalOperator.WholeKey _,
                         PhysicalOperator.RowNumber _,
                         PhysicalOperator.Output _ -> markMerges(consumer);
             }

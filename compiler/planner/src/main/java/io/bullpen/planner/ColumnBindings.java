@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.SortKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,6 @@ final class ColumnBindings {
 
     private final Map<ColumnReference, Expression> expressions = new LinkedHashMap<>();
     private final Consumer<Expression> readListener;
-
-    ColumnBindings() {
-        this(_ -> {});
-    }
 
     /** Creates bindings that pass each resolved expression to {@code readListener}, also after a projection. */
     ColumnBindings(Consumer<Expression> readListener) {
@@ -54,6 +51,10 @@ final class ColumnBindings {
 
     List<Expression> resolveExpressions(List<Expression> logical) {
         return logical.stream().map(this::resolveExpression).toList();
+    }
+
+    SortKey resolveSortKey(SortKey key) {
+        return new SortKey(resolveExpression(key.expression()), key.descending(), key.nullsFirst());
     }
 
     AggregateCall resolveCall(AggregateCall call) {

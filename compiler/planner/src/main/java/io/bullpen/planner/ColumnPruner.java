@@ -5,13 +5,14 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.TopRows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Removes the columns of joins and unions that one query does not read, so that a join does not store them. */
+/** Removes the columns of joins, unions and ranked rows that one query does not read, so that they are not stored. */
 final class ColumnPruner {
     private final Set<ColumnReference> readColumns =
             new HashSet<>(List.of(PhysicalOperator.SEQUENCE, PhysicalOperator.Combining.INPUT_INDEX));
@@ -21,9 +22,10 @@ final class ColumnPruner {
     }
 
     /** Requires that the arguments and result columns of all segments are marked. */
-    List<Segment> pruneSegments(List<Segment> segments) {
+    List<Segment> pruneSegments(List<Segment> unpruned) {
+        List<Segment> segments = unpruned.stream().map(this::pruneTopRows).toList();
         if (segments.isEmpty() || !(segments.getFirst() instanceof Segment.Combination combination)) {
-            return List.copyOf(segments);
+            return segments;
         }
         segments.forEach(segment -> markInput(segment.input()));
         if (combination.operator() instanceof PhysicalOperator.Join join) {
@@ -46,6 +48,18 @@ final class ColumnPruner {
                 combination.operator().withInputColumns(inputColumns),
                 combination.provided());
         return Stream.concat(Stream.of(pruned), segments.stream().skip(1)).toList();
+    }
+
+    private Segment pruneTopRows(Segment segment) {
+        return segment instanceof Segment.WholeKey(var input, String stateId, TopRows top, var provided)
+                ? new Segment.WholeKey(
+                        input,
+                        stateId,
+                        top.withColumns(top.columns().stream()
+                                .filter(readColumns::contains)
+                                .toList()),
+                        provided)
+                : segment;
     }
 
     private void markInput(Segment.Input input) {

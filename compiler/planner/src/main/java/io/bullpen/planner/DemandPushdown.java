@@ -154,6 +154,7 @@ final class DemandPushdown {
             case PhysicalOperator.LookupJoin join ->
                 output.retainColumns(column -> !RowPipeline.listColumns(join).contains(column));
             case PhysicalOperator.Over over -> output.retainColumns(over.keys()::contains);
+            case PhysicalOperator.WholeKey keyed -> output.retainColumns(keyed.keys()::contains);
             case PhysicalOperator.RankFilter filter -> output.retainColumns(filter.keys()::contains);
             case PhysicalOperator.RowNumber rowNumber -> output.retainColumns(rowNumber.keys()::contains);
             case PhysicalOperator.PaneAggregate pane ->
@@ -194,6 +195,7 @@ final class DemandPushdown {
             case PhysicalOperator.Exchange _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
+                    PhysicalOperator.WholeKey _,
                     PhysicalOperator.WindowMerge _ -> true;
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,

@@ -91,6 +91,15 @@ final class Digest {
                         call.frame().unit(),
                         call.frame().preceding(),
                         call.alpha());
+            case Window window
+            when window.timeZone() != null ->
+                writeParts(
+                        target,
+                        window.kind(),
+                        window.sizeNanos(),
+                        window.slideNanos(),
+                        window.offsetNanos(),
+                        window.timeZone());
             case Window window ->
                 writeParts(target, window.kind(), window.sizeNanos(), window.slideNanos(), window.offsetNanos());
             case SortKey key -> writeParts(target, key.expression(), key.descending(), key.nullsFirst());
@@ -104,6 +113,9 @@ final class Digest {
             case Routing.ToSingle routing -> writeParts(target, "single", routing.keyGroup());
             case PhysicalOperator.Filter filter -> writeParts(target, "filter", filter.predicate());
             case PhysicalOperator.ErrorFilter filter -> writeParts(target, "errors", filter.expressions());
+            case PhysicalOperator.RankFilter filter
+            when filter.paneNanos() > 1 ->
+                writeParts(target, "top", filter.keys(), filter.sortKey(), filter.limit(), filter.paneNanos());
             case PhysicalOperator.RankFilter filter ->
                 writeParts(target, "top", filter.keys(), filter.sortKey(), filter.limit());
             case PhysicalOperator.LookupJoin join -> writeParts(target, "join", join.keys(), join.columnNames());

@@ -2,6 +2,7 @@ package io.bullpen.planner;
 
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
@@ -17,6 +18,7 @@ import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
+import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.ReferenceTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +54,8 @@ final class OperatorFormatter {
                 case Segment.Aggregate aggregate -> aggregate.calls().forEach(call -> ownCallNames.add(call.name()));
                 case Segment.Combination combination ->
                     combination.branches().forEach(branch -> collectCallNames(branch.segments()));
+                case Segment.WholeKey keyed ->
+                    keyed.operator().listStoredColumns().forEach(column -> ownCallNames.add(column.name()));
                 case Segment.Rank _, Segment.Result _ -> {}
             }
         }
@@ -79,17 +83,23 @@ final class OperatorFormatter {
                                 formatAggregation(pane.keys(), pane.calls()),
                                 pane.owner() == null ? "" : " split_keys_to=" + formatRouting(pane.owner()));
             case PhysicalOperator.WindowMerge merge -> {
-                labelsByColumnName.put(merge.windowStart().name(), "window_start");
-                labelsByColumnName.put(merge.windowEnd().name(), "window_end");
+                labelBounds(merge.windowStart(), merge.windowEnd());
                 yield "WindowMerge window=" + formatWindow(merge.window()) + " "
                         + formatAggregation(merge.keys(), merge.calls());
             }
+            case TopRows top -> {
+                labelBounds(top.windowStart(), top.windowEnd());
+                labelRanks(top.rowNumber());
+                yield "TopRows window=%s limit=%s keys=%s order=%s columns=%s"
+                        .formatted(
+                                formatWindow(top.window()),
+                                top.limit() == Integer.MAX_VALUE ? "none" : top.limit(),
+                                formatExpressions(top.keys()),
+                                top.order().stream().map(this::formatSortKey).toList(),
+                                formatExpressions(List.copyOf(top.columns())));
+            }
             case PhysicalOperator.RowNumber rowNumber -> {
-                for (RankFunction function : RankFunction.values()) {
-                    labelsByColumnName.put(
-                            function.deriveColumn(rowNumber.rank()).name(),
-                            function.name().toLowerCase(Locale.ROOT));
-                }
+                labelRanks(rowNumber.rank());
                 yield "RowNumber keys=" + formatExpressions(rowNumber.keys());
             }
             case PhysicalOperator.Union union -> {
@@ -109,6 +119,18 @@ final class OperatorFormatter {
             case PhysicalOperator.Output output ->
                 "Output keys=" + formatExpressions(output.keys()) + " columns=" + formatExpressions(output.columns());
         };
+    }
+
+    private void labelRanks(ColumnReference rowNumber) {
+        for (RankFunction function : RankFunction.values()) {
+            labelsByColumnName.put(
+                    function.deriveColumn(rowNumber).name(), function.name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    private void labelBounds(ColumnReference windowStart, ColumnReference windowEnd) {
+        labelsByColumnName.put(windowStart.name(), "window_start");
+        labelsByColumnName.put(windowEnd.name(), "window_end");
     }
 
     String formatRouting(PhysicalOperator.Exchange exchange) {

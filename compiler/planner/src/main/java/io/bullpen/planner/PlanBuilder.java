@@ -1,7 +1,10 @@
 package io.bullpen.planner;
 
 import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
@@ -11,6 +14,7 @@ import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +34,8 @@ final class PlanBuilder {
 
     private final WindowPlanner windowPlanner = new WindowPlanner();
     private final Map<String, SharedOver> oversByStateId = new HashMap<>();
+    private final Map<String, PlanNode> wholeKeyNodesByStateId = new HashMap<>();
+    private final Map<String, PhysicalOperator.WholeKey> wholeKeysByStateId = new HashMap<>();
     private final Map<String, PlanNode> scansByTable = new LinkedHashMap<>();
     private final Map<String, SharedCombination> combinationsByStateId = new LinkedHashMap<>();
 
@@ -84,6 +90,7 @@ final class PlanBuilder {
             case Segment.Over over -> addOver(source, over);
             case Segment.Aggregate aggregate -> windowPlanner.addAggregate(source, aggregate);
             case Segment.Rank rank -> addRank(source, rank);
+            case Segment.WholeKey wholeKey -> addWholeKey(source, wholeKey);
             case Segment.Combination combination -> addCombination(combination);
             case Segment.Result result -> addResult(source, result);
         };
@@ -150,23 +157,47 @@ final class PlanBuilder {
         return new SharedOver(node, calls);
     }
 
+    private PlanNode addWholeKey(PlanNode source, Segment.WholeKey segment) {
+        wholeKeysByStateId.merge(segment.stateId(), segment.operator(), PhysicalOperator.WholeKey::addColumnsOf);
+        return wholeKeyNodesByStateId.computeIfAbsent(
+                segment.stateId(),
+                id -> addWholeKeyInput(source, segment)
+                        .addChild(id, () -> Objects.requireNonNull(wholeKeysByStateId.get(id)), segment.provided()));
+    }
+
+    private static PlanNode addWholeKeyInput(PlanNode source, Segment.WholeKey segment) {
+        Segment.Input input = segment.input();
+        return switch (segment.operator()) {
+            case TopRows top
+            when top.keys().isEmpty()
+                    && top.limit() < Integer.MAX_VALUE
+                    && top.function() != RankFunction.DENSE_RANK -> {
+                long paneNanos = new WindowGrid(top.window()).getPanes().computeAlignmentNanos();
+                yield addRankFilter(
+                                source.addPipeline(input.pipeline()), top.keys(), top.order(), top.limit(), paneNanos)
+                        .enforceProperties(input.placement(), input.order());
+            }
+            default -> source.addRoutedPipeline(input.pipeline(), input);
+        };
+    }
+
     /** Numbering needs the rows of a key to be adjacent, which only a merge by exactly that key provides. */
     private static PlanNode addRank(PlanNode source, Segment.Rank segment) {
         Segment.Input input = segment.input();
         boolean grouped = input.placement().equals(source.getProvided().routing());
-        return addRankFilter(source.addPipeline(input.pipeline()), segment)
+        List<SortKey> order = Objects.requireNonNull(input.order()).tieBreakers();
+        return addRankFilter(source.addPipeline(input.pipeline()), input.keys(), order, segment.limit(), 1)
                 .addExchange(new Exchange(grouped ? null : input.placement(), input.order()))
                 .addOperator(new PhysicalOperator.RowNumber(input.keys(), segment.sortValues(), segment.rank()));
     }
 
-    private static PlanNode addRankFilter(PlanNode rows, Segment.Rank segment) {
-        List<SortKey> order = Objects.requireNonNull(segment.input().order()).tieBreakers();
-        return segment.limit() < 1
+    private static PlanNode addRankFilter(
+            PlanNode rows, List<Expression> keys, List<SortKey> order, int limit, long paneNanos) {
+        return limit < 1
                         || order.isEmpty()
                         || order.getFirst().expression().type().kind() == TypeKind.VARCHAR
                 ? rows
-                : rows.addOperator(
-                        new PhysicalOperator.RankFilter(segment.input().keys(), order.getFirst(), segment.limit()));
+                : rows.addOperator(new PhysicalOperator.RankFilter(keys, order.getFirst(), limit, paneNanos));
     }
 
     private static int getFlexibility(Segment segment) {

@@ -8,6 +8,7 @@ import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.physical.TopRows;
 import io.bullpen.planner.cost.RowEstimate;
 import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.planner.cost.StreamStatistics;
@@ -169,6 +170,7 @@ final class PlanExplainer {
             case PhysicalOperator.Over over -> describeRequirement(node, over.keys(), ", event order");
             case PhysicalOperator.WindowMerge merge ->
                 describeRequirement(node, new GroupKeys(merge.keys()).listColumns(), "");
+            case TopRows top -> describeRequirement(node, top.keys(), "");
             case PhysicalOperator.RowNumber rowNumber -> describeRequirement(node, rowNumber.keys(), ", rank order");
             case PhysicalOperator.Output output -> describeRequirement(node, output.keys(), ", result order");
             case PhysicalOperator.Join join -> describeRequirement(node, join.keys(), ", event order");

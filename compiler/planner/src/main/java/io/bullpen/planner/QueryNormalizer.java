@@ -23,6 +23,7 @@ import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ final class QueryNormalizer {
     private final List<Segment> segments = new ArrayList<>();
     private final Set<ColumnReference> fallibleColumns = new HashSet<>();
     private final Set<LookupJoin> appliedJoins = new HashSet<>();
-    private ColumnBindings bindings = new ColumnBindings();
+    private ColumnBindings bindings;
 
     /** The operators since the last segment. */
     private RowPipeline pipeline = RowPipeline.EMPTY;
@@ -64,6 +65,7 @@ final class QueryNormalizer {
         this.query = query;
         this.table = table;
         this.pruner = pruner;
+        bindings = new ColumnBindings(pruner::markRead);
         int cohort = Objects.requireNonNullElse(query.namingCohort(), query.cohort());
         inputName = cohort == StandingQuery.PRIMARY_COHORT
                 ? table.name()
@@ -101,6 +103,7 @@ final class QueryNormalizer {
             case LogicalNode.Over over -> addOver(over);
             case LogicalNode.WindowAggregate aggregate -> addAggregate(aggregate);
             case LogicalNode.WindowTopN topN -> addTopN(topN);
+            case LogicalNode.RowTopN topN -> addRowTopN(topN);
             case LogicalNode.Union union ->
                 continueAfter(new UnionNormalizer(union.inputs().stream()
                                 .map(this::normalizeBranch)
@@ -211,11 +214,16 @@ final class QueryNormalizer {
         segments.add(new Segment.Aggregate(
                 input, deriveStateId(inputName), aggregate.window(), keys, bounds, namedCalls, twoPhase));
         scope = inputName;
+        omitPartialWindows(aggregate, bounds.start());
+    }
+
+    /** Lets queries with different start times share the operator of {@code node}. */
+    private void omitPartialWindows(LogicalNode node, ColumnReference windowStart) {
         if (query.startNanos() != Long.MIN_VALUE) {
             addComparison(
                     ScalarFunction.GREATER_OR_EQUAL,
-                    bounds.start(),
-                    Literal.of(query.startNanos() + aggregate.getDelayNanos(), PhysicalOperator.TIME.type()));
+                    windowStart,
+                    Literal.of(query.startNanos() + node.getDelayNanos(), PhysicalOperator.TIME.type()));
         }
     }
 
@@ -231,7 +239,7 @@ final class QueryNormalizer {
         resultKeys = Expressions.substituteAll(resultKeys, columns);
         provided = provided.deriveAfterAggregation(keys);
         eventTieBreakers = sortAscending(resultKeys.stream());
-        bindings = new ColumnBindings();
+        bindings = new ColumnBindings(pruner::markRead);
         for (int i = 0; i < logicalKeys.size(); i++) {
             bindings.bindColumn(logicalKeys.get(i).name(), resultKeys.get(i));
         }
@@ -254,6 +262,31 @@ final class QueryNormalizer {
         segments.add(new Segment.Rank(input, sortValues, rowNumber, limitsRows ? topN.limit() : 0));
         eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(rowNumber)));
         addComparison(ScalarFunction.LESS_OR_EQUAL, rank, Literal.of(topN.limit(), SqlType.BIGINT));
+    }
+
+    private void addRowTopN(LogicalNode.RowTopN topN) {
+        List<SortKey> order =
+                topN.order().stream().map(bindings::resolveSortKey).toList();
+        Segment.Input input =
+                finishInput(topN, order.stream().map(SortKey::expression).toList());
+        inputName = Digest.createName("top_rows", inputName, topN.window(), order, topN.function(), topN.limit());
+        var top = new TopRows(
+                topN.window(),
+                input.keys(),
+                order,
+                topN.function(),
+                topN.limit(),
+                List.copyOf(Expressions.collectColumns(
+                        topN.columns().stream().map(bindings::inlineColumns).toList())),
+                bindColumn(topN.windowStart(), "window_start"),
+                bindColumn(topN.windowEnd(), "window_end"),
+                bindColumn(topN.rank(), "row_number"),
+                input.placement());
+        segments.add(new Segment.WholeKey(input, deriveStateId(inputName), top, provided));
+        eventTieBreakers = sortAscending(Stream.concat(resultKeys.stream(), Stream.of(top.rowNumber())));
+        bindings.bindColumn(topN.rank().name(), topN.function().deriveColumn(top.rowNumber()));
+        scope = inputName;
+        omitPartialWindows(topN, top.windowStart());
     }
 
     private void addResult() {
@@ -279,9 +312,7 @@ final class QueryNormalizer {
             case COMPARED -> !eventTieBreakers.isEmpty();
             case SEQUENTIAL -> true;
         };
-        Stream<SortKey> sortKeys = required.sortKeys().stream()
-                .map(key ->
-                        new SortKey(bindings.resolveExpression(key.expression()), key.descending(), key.nullsFirst()));
+        Stream<SortKey> sortKeys = required.sortKeys().stream().map(bindings::resolveSortKey);
         return finishInput(
                 required.groupKeys(),
                 arguments,

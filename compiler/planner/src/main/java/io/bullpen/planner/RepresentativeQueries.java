@@ -81,6 +81,7 @@ final class RepresentativeQueries {
         Object identity = switch (segments.getFirst()) {
             case Segment.Aggregate aggregate -> aggregate.stateId();
             case Segment.Over over -> over.stateId();
+            case Segment.WholeKey keyed -> keyed.stateId();
             case Segment other -> other.input();
         };
         return new FirstOperator(

@@ -67,6 +67,10 @@ sealed interface Segment {
     /** The {@code segments} from a scan of {@code table} to an {@code input}, of which a union uses only the pipeline. */
     record Branch(StreamTable table, List<Segment> segments, Input input) {}
 
+    /** Ends in {@code operator}, which has the state {@code stateId} and whose output has the properties {@code provided}. */
+    record WholeKey(Input input, String stateId, PhysicalOperator.WholeKey operator, StreamProperties provided)
+            implements Segment {}
+
     /** Ends in the query's output. */
     record Result(Input input, PhysicalOperator.Output output) implements Segment {}
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies key splits to the exchanges of source rows. Filters, joins, panes, outputs and the first OVER operator accept
  * sliced rows. Before any other operator, this pass inserts an exchange that returns them to the owner of their key,
- * or lets the preceding pane do so. An OVER operator that needs all rows of a key moves behind an unsliced twin of the
+ * or lets the preceding pane do so. An operator that needs all rows of a key moves behind an unsliced twin of the
  * exchange, which shares its channel. No stateful node changes its ID or placement, so state is unaffected.
  */
 final class SlicePlanner {
@@ -174,7 +174,7 @@ final class SlicePlanner {
         }
         if (slicing.column() != null) {
             PhysicalNode twin = new PhysicalNode(node.id() + OWNER_SUFFIX, node.inputIds(), exchange);
-            moveUnsplittableOvers(node.id(), twin.id());
+            moveUnsplittableOperators(node.id(), twin.id());
             if (!getConsumers(twin.id()).isEmpty()) {
                 addUnchanged(twin);
             }
@@ -185,15 +185,16 @@ final class SlicePlanner {
     }
 
     /** Moves those descendants of {@code nodeId} to {@code twinId}, behind copies of their filters and joins. */
-    private void moveUnsplittableOvers(String nodeId, String twinId) {
+    private void moveUnsplittableOperators(String nodeId, String twinId) {
         List<PhysicalNode> kept = new ArrayList<>();
         List<PhysicalNode> moved = new ArrayList<>();
         for (PhysicalNode node : getConsumers(nodeId)) {
-            if (node.operator() instanceof PhysicalOperator.Over over && !canSplitKeys(over.calls())) {
+            if (node.operator() instanceof PhysicalOperator.WholeKey
+                    || (node.operator() instanceof PhysicalOperator.Over over && !canSplitKeys(over.calls()))) {
                 moved.add(node.withInputs(List.of(twinId)));
             } else if (node.operator() instanceof PhysicalOperator.RowWise) {
                 PhysicalNode copy = new PhysicalNode(node.id() + OWNER_SUFFIX, List.of(twinId), node.operator());
-                moveUnsplittableOvers(node.id(), copy.id());
+                moveUnsplittableOperators(node.id(), copy.id());
                 if (!getConsumers(copy.id()).isEmpty()) {
                     moved.add(copy);
                 }
@@ -235,6 +236,7 @@ final class SlicePlanner {
                             case Exchange _,
                                     PhysicalOperator.Over _,
                                     PhysicalOperator.WindowMerge _,
+                                    PhysicalOperator.WholeKey _,
                                     PhysicalOperator.Combining _ -> false;
                             case PhysicalOperator.Scan _,
                                     PhysicalOperator.RowWise _,
@@ -275,6 +277,10 @@ final class SlicePlanner {
                     addUnchanged(node.withOperator(pane.withOwner(owner)));
                 }
                 case PhysicalOperator.Combining _ -> slicedInputs.put(List.of(node.id(), input.id()), rows);
+                case PhysicalOperator.WholeKey keyed ->
+                    addAfterExchange(
+                            node,
+                            new Exchange(keyed.placement(), new PhysicalOperator.MergeOrder(keyed.keys(), List.of())));
                 case PhysicalOperator.WindowMerge merge ->
                     addAfterExchange(node, new Exchange(merge.placement(), null));
                 case Exchange exchange ->

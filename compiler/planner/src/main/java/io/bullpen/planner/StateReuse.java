@@ -53,6 +53,7 @@ public final class StateReuse {
         for (PhysicalNode node : plan.nodes()) {
             switch (node.operator()) {
                 case PhysicalOperator.Over over -> callsByNodeId.put(node.id(), over.calls());
+                case PhysicalOperator.WholeKey keyed -> callsByNodeId.put(node.id(), keyed.listStoredColumns());
                 case PhysicalOperator.WindowMerge merge -> callsByNodeId.put(node.id(), merge.calls());
                 case PhysicalOperator.Join join ->
                     callsByNodeId.put(

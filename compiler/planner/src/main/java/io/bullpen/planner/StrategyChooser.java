@@ -32,6 +32,8 @@ final class StrategyChooser {
     /** Removes rounding errors, so that equal plans tie and the first strategy wins. */
     private static final double COST_RESOLUTION_NANOS = 1e-6;
 
+    private static final String WHOLE_KEY_OBSTACLE = "the first operator needs all rows of a key in one task";
+
     private final LogicalPlan plan;
     private final Segment segment;
     private final PlanningContext context;
@@ -67,14 +69,18 @@ final class StrategyChooser {
             case KEY ->
                 segment.input().keys().isEmpty() ? "the query has no PARTITION BY or GROUP BY key to route by" : null;
             case TWO_PHASE ->
-                segment instanceof Segment.Aggregate
-                        ? null
-                        : "the query needs its source rows in event order, and only windows have partial aggregates";
+                switch (segment) {
+                    case Segment.Aggregate _ -> null;
+                    case Segment.WholeKey _ -> WHOLE_KEY_OBSTACLE;
+                    default ->
+                        "the query needs its source rows in event order, and only windows have partial aggregates";
+                };
             case TIME ->
                 switch (segment) {
                     case Segment.Over over ->
                         SlicePlanner.findObstacle(over.calls()).orElse(null);
                     case Segment.Result _, Segment.Combination _ -> null;
+                    case Segment.WholeKey _ -> WHOLE_KEY_OBSTACLE;
                     case Segment.Aggregate _, Segment.Rank _ ->
                         "a window needs no event order, and its partial aggregates already divide a key among tasks";
                 };

@@ -35,6 +35,7 @@ class ExplainTest {
                 "partitioned",
                 "started",
                 "split",
+                "keyed",
                 "joins",
                 "split-join"
             })

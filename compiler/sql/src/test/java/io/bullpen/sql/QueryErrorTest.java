@@ -44,6 +44,8 @@ class QueryErrorTest {
             SELECT SUM(^MAX(i)) FROM WINDOWS GROUP BY window_end | 42803 | subquery
             SELECT ^window_end FROM WINDOWS | 0A000 | GROUP BY
             ^SELECT i FROM WINDOWS | 0A000 | GROUP BY
+            SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY window_start) FROM WINDOWS | 0A000 | window columns
+            SELECT 1 FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' DAY, ^'New York') | 22023 | 'America/New_York'
             SELECT 1 FROM TUMBLE(TABLE events, DESCRIPTOR(^i), INTERVAL '1' DAY) | 0A000 | use "t"
             SELECT 1 FROM HOP(TABLE events, DESCRIPTOR(t), INTERVAL '2' DAY, ^INTERVAL '1' DAY) | 22023 | multiple
             SELECT i FROM events WHERE ^SUM(i) OVER (ORDER BY t) > 0 | 42803 | QUALIFY

@@ -91,6 +91,7 @@ public final class SampleAnalyzer {
                     PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.WholeKey _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> null;
         };

@@ -183,6 +183,7 @@ public final class CostModel {
             case PhysicalOperator.Over over -> UPDATE_NANOS + over.calls().size() * FRAME_RESULT_NANOS;
             case PhysicalOperator.PaneAggregate pane -> pane.combining() ? PARTIAL_NANOS : UPDATE_NANOS;
             case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
+            case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
             case PhysicalOperator.Join _ -> JOIN_NANOS;
             case PhysicalOperator.Union _ -> 0;
             case PhysicalOperator.Output _ -> ENCODE_NANOS;
@@ -207,6 +208,8 @@ public final class CostModel {
                 inputRows * (rowNanos + TAIL_NANOS) + inputShare * estimateBoundaryNanos(over, input);
             case PhysicalOperator.Over over ->
                 inputRows * rowNanos + inputShare * estimateGroupLoadNanos(over.keys(), input);
+            case PhysicalOperator.WholeKey keyed ->
+                inputRows * rowNanos + inputShare * estimateGroupLoadNanos(keyed.keys(), input);
             case PhysicalOperator.PaneAggregate pane
             when !pane.combining() ->
                 inputRows * rowNanos

@@ -12,6 +12,7 @@ import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.util.HashMap;
@@ -108,6 +109,7 @@ public final class RowEstimator {
                         input,
                         1);
             case PhysicalOperator.WindowMerge merge -> applyMerge(merge.window(), input);
+            case TopRows top -> applyTopRows(top, input);
             case PhysicalOperator.Join _ -> input.selectRows(0.5, RowSample.NONE);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Union _,
@@ -188,6 +190,16 @@ public final class RowEstimator {
                 new RowEstimate.Groups(keys, window.sizeNanos(), window.slideNanos()),
                 partials,
                 (double) window.sizeNanos() / (double) window.slideNanos());
+    }
+
+    private RowEstimate applyTopRows(TopRows top, RowEstimate input) {
+        Window window = top.window();
+        double windowsPerRow = (double) window.sizeNanos() / (double) window.slideNanos();
+        RowEstimate groups = applyAggregation(
+                new RowEstimate.Groups(top.keys(), window.sizeNanos(), window.slideNanos()),
+                input,
+                windowsPerRow / top.limit());
+        return groups.selectRows(top.limit(), groups.sample());
     }
 
     private RowEstimate applyAggregation(RowEstimate.Groups groups, RowEstimate input, double maxOutputsPerInput) {

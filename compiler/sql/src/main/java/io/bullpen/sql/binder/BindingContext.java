@@ -134,6 +134,12 @@ final class BindingContext {
         return bound;
     }
 
+    /** Notes that a node gives values to the bounds of {@code window}. */
+    void markComputable(WindowColumns window) {
+        ungroupedBounds.remove(window.start());
+        ungroupedBounds.remove(window.end());
+    }
+
     /** Returns {@code expression}, which is about to enter the plan and so must not read an ungrouped window bound. */
     Expression requireComputable(SqlNode node, Expression expression) {
         if (!ungroupedBounds.isEmpty()
@@ -141,7 +147,7 @@ final class BindingContext {
             throw createUnsupportedError(
                     node,
                     "window columns have values only after GROUP BY window_start, window_end; use them in the select"
-                            + " list or HAVING clause of that aggregation");
+                            + " list or HAVING clause of that aggregation, or beside a ROW_NUMBER that is partitioned by them");
         }
         return expression;
     }

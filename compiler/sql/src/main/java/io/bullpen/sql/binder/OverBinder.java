@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -137,6 +138,8 @@ final class OverBinder {
         List<SortKey> order = window.orderBy().stream()
                 .map(term -> SqlNodes.bindSortKey(term, binder))
                 .toList();
+        Stream.concat(keys.stream(), order.stream().map(SortKey::expression))
+                .forEach(value -> context.requireComputable(syntax.call(), value));
         return ranks.computeIfAbsent(
                 new Ranking(RankFunction.valueOf(syntax.getName()), keys, order),
                 _ -> context.createColumn("rank", SqlType.BIGINT, false));
@@ -215,15 +218,15 @@ final class OverBinder {
             node = new LogicalNode.Over(
                     node, entry.getKey(), List.copyOf(entry.getValue().values()));
         }
+        Relation ranked = relation.withNode(node);
         for (Map.Entry<Ranking, ColumnReference> entry : ranks.entrySet()) {
-            node = new LogicalNode.WindowTopN(
-                    node,
+            ranked = ranked.rankWithinWindows(
+                    context,
+                    entry.getKey().function(),
                     entry.getKey().keys(),
                     entry.getKey().order(),
-                    Integer.MAX_VALUE,
-                    entry.getValue(),
-                    entry.getKey().function());
+                    entry.getValue());
         }
-        return relation.withNode(node);
+        return ranked;
     }
 }

@@ -15,7 +15,7 @@ final class RankLimits {
 
     /** Filters {@code input}. Taking out a conjunct is sound because it is never NULL and FALSE prevails over errors. */
     static LogicalNode buildFilter(LogicalNode input, Expression predicate) {
-        if (!(input instanceof LogicalNode.WindowTopN topN)) {
+        if (!(input instanceof LogicalNode.TopN topN)) {
             return new LogicalNode.Filter(input, predicate);
         }
         int limit = topN.limit();
@@ -28,8 +28,7 @@ final class RankLimits {
                 remaining.add(conjunct);
             }
         }
-        LogicalNode limited = new LogicalNode.WindowTopN(
-                topN.input(), topN.keys(), topN.order(), limit, topN.rank(), topN.function());
+        LogicalNode limited = topN.withLimit(limit);
         return remaining.isEmpty() ? limited : new LogicalNode.Filter(limited, Expressions.combineConjuncts(remaining));
     }
 

@@ -1,7 +1,11 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.RankFunction;
+import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,37 @@ record Relation(
 
     Relation withFilter(@Nullable Expression predicate) {
         return predicate == null ? this : withNode(RankLimits.buildFilter(node, predicate));
+    }
+
+    /** Appends {@code rank}, without a limit. The rows of a window table function thereby become window results. */
+    Relation rankWithinWindows(
+            BindingContext context,
+            RankFunction function,
+            List<Expression> keys,
+            List<SortKey> order,
+            ColumnReference rank) {
+        if (window == null || window.grouped()) {
+            return withNode(new LogicalNode.WindowTopN(node, keys, order, Integer.MAX_VALUE, rank, function));
+        }
+        context.markComputable(window);
+        List<ColumnReference> columns = scope.collectColumns().stream()
+                .filter(column -> !window.isWindowColumn(column))
+                .toList();
+        return new Relation(
+                new LogicalNode.RowTopN(
+                        node,
+                        window.window(),
+                        keys,
+                        order,
+                        Integer.MAX_VALUE,
+                        columns,
+                        window.start(),
+                        window.end(),
+                        rank,
+                        function),
+                scope,
+                window.buildTime(),
+                new WindowColumns(window.window(), window.start(), window.end(), true));
     }
 
     /** Tells the user what to write where the event time is required. */

@@ -28,6 +28,9 @@ final class SelectBinder {
     private final @Nullable DistinctOn distinctOn;
     private boolean bindsQualify;
 
+    /** These refuse window columns without GROUP BY. They do not apply if the SELECT turns out to rank the rows of the windows. */
+    private final List<Runnable> windowColumnChecks = new ArrayList<>();
+
     SelectBinder(BindingContext context, SqlSelect select, Relation from) {
         distinctOn = context.resolveDistinctOn(select, List.of());
         if ((select.isDistinct() || distinctOn != null) && !from.isStored()) {
@@ -103,6 +106,7 @@ final class SelectBinder {
                 .appendNodes(buildGroupedRelation().withFilter(having))
                 .withFilter(qualify)
                 .withScope(result);
+        windowColumnChecks.forEach(Runnable::run);
         return select.isDistinct() ? removeDuplicates(rows) : firstRows.apply(rows);
     }
 
@@ -192,7 +196,11 @@ final class SelectBinder {
     /** Expresses {@code expression} over the rows that GROUP BY produces, or over the input if there is none. */
     private Expression finishExpression(SqlNode node, Expression expression) {
         Expression value = context.locateErrors(node, () -> Coercions.requireStorable(expression));
-        return grouping == null ? context.requireComputable(node, value) : grouping.rewriteExpression(node, value);
+        if (grouping != null) {
+            return grouping.rewriteExpression(node, value);
+        }
+        windowColumnChecks.add(() -> context.requireComputable(node, value));
+        return value;
     }
 
     private static void requireListLength(int length, String elements) {

@@ -181,6 +181,67 @@ public sealed interface LogicalNode {
         }
     }
 
+    /** Keeps the rows of each window and key whose rank is at most a limit. */
+    sealed interface TopN permits WindowTopN, RowTopN {
+        List<Expression> keys();
+
+        List<SortKey> order();
+
+        int limit();
+
+        ColumnReference rank();
+
+        RankFunction function();
+
+        LogicalNode withLimit(int newLimit);
+    }
+
+    /**
+     * Ranks the input rows of each window as {@link WindowTopN} ranks window results, and appends the window's bounds and the rank.
+     * These rows are window results, which the rank orders within a key.
+     *
+     * @param columns the input columns that later nodes may read
+     */
+    @Stored("RowTopN")
+    record RowTopN(
+            @Stored("input") LogicalNode input,
+            @Stored("window") Window window,
+            @Stored("keys") List<Expression> keys,
+            @Stored("order") List<SortKey> order,
+            @Stored("limit") int limit,
+            @Stored("columns") List<ColumnReference> columns,
+            @Stored("windowStart") ColumnReference windowStart,
+            @Stored("windowEnd") ColumnReference windowEnd,
+            @Stored("rank") ColumnReference rank,
+            @Stored("function") RankFunction function)
+            implements LogicalNode, TopN {
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
+
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new RowTopN(
+                    inputs.getFirst(), window, keys, order, limit, columns, windowStart, windowEnd, rank, function);
+        }
+
+        @Override
+        public LogicalNode withLimit(int newLimit) {
+            return new RowTopN(input, window, keys, order, newLimit, columns, windowStart, windowEnd, rank, function);
+        }
+
+        @Override
+        public List<InputRequirements> getInputRequirements() {
+            return List.of(new InputRequirements(keys, Order.COMPARED, List.of()));
+        }
+
+        @Override
+        public TimeRequirements getTimeRequirements() {
+            return new TimeRequirements(List.of(window), List.of());
+        }
+    }
+
     /**
      * Appends the BIGINT {@code rank} of each result among those of its window and {@code keys}, and keeps the rows
      * whose rank is at most {@code limit}. Rows of one key leave in sorted order, in which ties follow event order.
@@ -195,7 +256,7 @@ public sealed interface LogicalNode {
 
             @Stored(value = "function", defaultJson = "\"ROW_NUMBER\"")
             RankFunction function)
-            implements LogicalNode {
+            implements LogicalNode, TopN {
         @Override
         public List<LogicalNode> getInputs() {
             return List.of(input);
@@ -204,6 +265,11 @@ public sealed interface LogicalNode {
         @Override
         public LogicalNode withInputs(List<LogicalNode> inputs) {
             return new WindowTopN(inputs.getFirst(), keys, order, limit, rank, function);
+        }
+
+        @Override
+        public LogicalNode withLimit(int newLimit) {
+            return new WindowTopN(input, keys, order, newLimit, rank, function);
         }
 
         @Override

@@ -65,6 +65,7 @@ public final class RequiredHistory {
                     LogicalNode.Project _,
                     LogicalNode.LookupJoin _,
                     LogicalNode.WindowAggregate _,
+                    LogicalNode.RowTopN _,
                     LogicalNode.WindowTopN _ -> 0;
         };
     }
@@ -102,6 +103,13 @@ public final class RequiredHistory {
                                 || aggregate.windowEnd().name().equals(name)
                         ? new WindowGrid(aggregate.window()).computeMaxLengthNanos()
                         : UNBOUNDED;
+            case LogicalNode.RowTopN topN ->
+                addBounds(
+                        new WindowGrid(topN.window()).computeMaxLengthNanos(),
+                        topN.windowStart().name().equals(name)
+                                        || topN.windowEnd().name().equals(name)
+                                ? 0
+                                : boundColumnSpan(name, topN.input()));
             case LogicalNode.Union _, LogicalNode.StreamJoin _ -> UNBOUNDED;
             case LogicalNode.Filter _, LogicalNode.LookupJoin _, LogicalNode.Over _, LogicalNode.WindowTopN _ ->
                 boundColumnSpan(name, node.getInputs().getFirst());

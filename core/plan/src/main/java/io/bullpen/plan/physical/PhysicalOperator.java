@@ -16,6 +16,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +46,10 @@ public sealed interface PhysicalOperator {
     record ErrorFilter(List<Expression> expressions) implements RowWise {}
 
     /**
-     * May remove any row that {@code limit} others with the same time and {@code keys} precede by {@code sortKey}, which is
+     * May remove any row that {@code limit} others with the same epoch-aligned pane and {@code keys} precede by {@code sortKey}, which is
      * no string. Any subset of the rows, in any order, can prove that, so it runs before a Top-N's rows are exchanged and sorted.
      */
-    record RankFilter(List<Expression> keys, SortKey sortKey, int limit) implements RowWise {}
+    record RankFilter(List<Expression> keys, SortKey sortKey, int limit, long paneNanos) implements RowWise {}
 
     /** Has the meaning of the logical lookup join. */
     record LookupJoin(ReferenceTable table, List<Expression> keys, List<String> columnNames, boolean outer)
@@ -173,6 +174,24 @@ public sealed interface PhysicalOperator {
 
         public WindowMerge withOrderedInput() {
             return new WindowMerge(window, keys, windowStart, windowEnd, calls, placement, true);
+        }
+    }
+
+    /** Keeps state that the time slices of a key cannot share, so it requires all rows of a key in the task of its owner. */
+    sealed interface WholeKey extends PhysicalOperator permits TopRows {
+        List<Expression> keys();
+
+        /** Returns where the state of a key lives. Its expressions are among {@link #keys}. */
+        Routing placement();
+
+        /** Returns the output columns that are part of the state only while a query needs them. */
+        List<ColumnReference> listStoredColumns();
+
+        /** Returns the operator that serves the consumers of this one and of {@code other}, which has the same node ID. */
+        WholeKey addColumnsOf(WholeKey other);
+
+        static <T> List<T> uniteLists(List<T> first, List<T> second) {
+            return Stream.concat(first.stream(), second.stream()).distinct().toList();
         }
     }
 

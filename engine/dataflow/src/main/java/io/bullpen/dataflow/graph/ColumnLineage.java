@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.SequenceLayout;
 import java.util.Collections;
 import java.util.HashSet;
@@ -43,6 +44,9 @@ record ColumnLineage(
                 pane.keys().stream()
                         .filter(key -> partitionColumns.contains(key.expression()))
                         .forEach(key -> renamed.add(key.toReference()));
+            case TopRows top -> {
+                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, layout);
+            }
             case PhysicalOperator.Combining combining -> {
                 combining
                         .inputColumns()

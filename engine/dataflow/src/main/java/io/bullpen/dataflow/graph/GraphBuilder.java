@@ -142,6 +142,7 @@ final class GraphBuilder {
                     PhysicalOperator.Combining _,
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.WholeKey _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> false;
         };
@@ -216,6 +217,7 @@ final class GraphBuilder {
                     PhysicalOperator.Join _,
                     PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.WholeKey _,
                     PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
@@ -337,8 +339,10 @@ final class GraphBuilder {
                         exchange,
                         shareChannel(exchange, input, createGuard(node).queryIds()),
                         downstream);
-            case PhysicalOperator.Over _, PhysicalOperator.Join _, PhysicalOperator.WindowMerge _ ->
-                addStatefulNode(node, input, downstream);
+            case PhysicalOperator.Over _,
+                    PhysicalOperator.Join _,
+                    PhysicalOperator.WindowMerge _,
+                    PhysicalOperator.WholeKey _ -> addStatefulNode(node, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " has no operator");
         };

@@ -40,6 +40,8 @@ record KeyedPlan(
                         Long.MAX_VALUE);
             case PhysicalOperator.Over over ->
                 new KeyedPlan(over.keys(), List.of(), over.placement(), null, over.getRetentionNanos());
+            case PhysicalOperator.WholeKey keyed ->
+                new KeyedPlan(keyed.keys(), List.of(), keyed.placement(), null, Long.MAX_VALUE);
             case PhysicalOperator.Join join ->
                 new KeyedPlan(
                         join.keys(),

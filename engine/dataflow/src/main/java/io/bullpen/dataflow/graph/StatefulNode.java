@@ -12,6 +12,7 @@ import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.join.JoinOperator;
+import io.bullpen.runtime.keyed.WholeKeyOperator;
 import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.runtime.window.WindowMergeOperator;
@@ -85,6 +86,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
         return switch (plan) {
             case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, keyTable, links, links);
             case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
+            case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, links, links);
             default -> new OverOperator((PhysicalOperator.Over) plan, links, links);
         };
     }

@@ -49,6 +49,12 @@ class ReferenceEquivalenceTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void runsOperatorsThatCompactTheirRows(int seed) throws IOException {
+        checkTradeQueries(Path.of("src/test/resources/expiring-rows.sql"), seed, 8000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void runsFramesThatSpanTimeSlices(int seed) throws IOException {
         checkTradeQueries(Path.of("src/test/resources/sliced-frames.sql"), seed, 800);
     }

@@ -31,6 +31,8 @@ public final class RankFilter implements RowFilter {
     private final BatchScope scope;
     private final SortKey sortKey;
     private final int limit;
+    private final long paneNanos;
+    private final Vector paneIndexes = new Vector(PhysicalOperator.TIME.type());
     private final BoundColumns partitionColumns;
     private final ColumnReader sortColumn;
     private final KeyTable partitions;
@@ -45,6 +47,7 @@ public final class RankFilter implements RowFilter {
         this.scope = scope;
         sortKey = plan.sortKey();
         limit = plan.limit();
+        paneNanos = plan.paneNanos();
         List<Expression> keys = Stream.concat(Stream.of(PhysicalOperator.TIME), plan.keys().stream())
                 .toList();
         partitionColumns = new BoundColumns(keys, scope);
@@ -86,6 +89,9 @@ public final class RankFilter implements RowFilter {
 
     private int[] findPartitions() {
         Vector[] keys = partitionColumns.readVectors();
+        if (paneNanos > 1) {
+            keys[0] = computePaneIndexes(keys[0].getWords());
+        }
         long batchTimeNanos = keys[0].getWords()[0];
         if (batchTimeNanos != timeNanos || Math.max(scoreCount, heaps.size()) > MAX_RETAINED_SCORES) {
             timeNanos = batchTimeNanos;
@@ -107,6 +113,19 @@ public final class RankFilter implements RowFilter {
             heaps.add(new LongHeapPriorityQueue());
         }
         return partitionIds;
+    }
+
+    private Vector computePaneIndexes(long[] times) {
+        paneIndexes.reset(scope.getRowCount());
+        long[] indexes = paneIndexes.getWords();
+        long index = 0;
+        for (int row = 0; row < scope.getRowCount(); row++) {
+            if (Long.compareUnsigned(times[row] - index * paneNanos, paneNanos) >= 0) {
+                index = Math.floorDiv(times[row], paneNanos);
+            }
+            indexes[row] = index;
+        }
+        return paneIndexes;
     }
 
     private boolean canBeWithinLimit(LongHeapPriorityQueue heap, long score) {

@@ -68,7 +68,7 @@ class RankFilterTest {
     }
 
     private List<Long> listKeptSequences(SortKey sortKey, int limit, List<Row> rows) {
-        var plan = new PhysicalOperator.RankFilter(List.of(SECTOR), sortKey, limit);
+        var plan = new PhysicalOperator.RankFilter(List.of(SECTOR), sortKey, limit, 1);
         var harness = new OperatorHarness<>(
                 random,
                 (binder, downstream) -> {

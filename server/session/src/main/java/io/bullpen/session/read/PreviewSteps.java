@@ -1,11 +1,11 @@
 package io.bullpen.session.read;
 
 import io.bullpen.data.Position;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.runtime.Step;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Divides the event time of a preview into steps. A step is at most one slide long, because a row can be in 100,000
@@ -24,8 +24,8 @@ final class PreviewSteps {
     PreviewSteps(LogicalPlan plan, long startNanos) {
         this.startNanos = startNanos;
         windowSpanNanos = computeSpanNanos(plan);
-        maxStepNanos = listAggregates(plan)
-                .mapToLong(aggregate -> aggregate.window().slideNanos())
+        maxStepNanos = plan.getTimeRequirements().windows().stream()
+                .mapToLong(Window::slideNanos)
                 .min()
                 .orElse(MAX_SPAN_NANOS);
     }
@@ -34,8 +34,9 @@ final class PreviewSteps {
     static long computeSpanNanos(LogicalPlan plan) {
         return Math.min(
                 MAX_SPAN_NANOS,
-                listAggregates(plan)
-                                .mapToLong(aggregate -> aggregate.window().sizeNanos())
+                plan.getTimeRequirements().windows().stream()
+                                .map(WindowGrid::new)
+                                .mapToLong(WindowGrid::computeMaxLengthNanos)
                                 .sum()
                         + plan.root().getDelayNanos());
     }
@@ -60,9 +61,5 @@ final class PreviewSteps {
 
     private static long addSaturating(long nanos, long durationNanos) {
         return Math.min(nanos, Long.MAX_VALUE - durationNanos) + durationNanos;
-    }
-
-    private static Stream<LogicalNode.WindowAggregate> listAggregates(LogicalPlan plan) {
-        return plan.listNodes(LogicalNode.WindowAggregate.class).stream();
     }
 }

@@ -69,6 +69,10 @@ final class SimulatedClient {
             "SELECT name, window_end, MEDIAN(amount) AS m, ARG_MIN(REGEXP_EXTRACT(name, '[0-9]+'), amount) AS a, REGR_SLOPE(amount, SECOND(event_time)) AS s FROM "
                     + HOP
                     + " GROUP BY name, window_start, window_end QUALIFY RANK() OVER (PARTITION BY window_start, window_end ORDER BY m) <= 2",
+            "SELECT name, window_end, event_time FROM " + HOP
+                    + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end, name ORDER BY amount DESC) <= 2",
+            "SELECT * FROM " + TUMBLE
+                    + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY 10 / amount) <= 3",
             "SELECT name, amount, event_time FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY name, amount ORDER BY event_time RANGE INTERVAL '1' SECOND PRECEDING) = 1",
             "SELECT name, window_end, SUM(amount) AS s FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.7' SECOND,"
                     + " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end");

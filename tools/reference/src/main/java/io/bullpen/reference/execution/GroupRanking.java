@@ -9,14 +9,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link LogicalNode.WindowTopN}. The results of one window are the rows with one event time. */
 final class GroupRanking implements RowOperator {
-    private final LogicalNode.WindowTopN node;
+    private final LogicalNode.TopN node;
     private final KeyedInput input;
 
-    GroupRanking(LogicalNode.WindowTopN node, Interpreter interpreter) {
+    GroupRanking(LogicalNode.TopN node, Interpreter interpreter) {
         this.node = node;
         input = new KeyedInput(
                 interpreter.bindExpressions(node.keys()),
@@ -34,25 +35,35 @@ final class GroupRanking implements RowOperator {
 
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
-        KeyedInput.forEachTime(input.evaluateRows(rows, output), entries -> {
-            Map<List<@Nullable Object>, Long> rowCounts = new HashMap<>();
-            KeyedInput.Entry previous = null;
-            long rank = 0;
-            // The sort is stable, so ties stay in event order.
-            for (KeyedInput.Entry entry :
-                    entries.stream().sorted(this::compareEntries).toList()) {
-                long rowNumber = rowCounts.merge(entry.row().key(), 1L, Long::sum);
-                if (node.function() == RankFunction.ROW_NUMBER
-                        || previous == null
-                        || compareEntries(previous, entry) != 0) {
-                    rank = node.function() == RankFunction.DENSE_RANK && rowNumber > 1 ? rank + 1 : rowNumber;
-                }
-                previous = entry;
-                if (rank <= node.limit()) {
-                    output.addRow(entry.row().appendValues(new Object[] {rank}));
-                }
+        KeyedInput.forEachTime(
+                evaluateRows(rows, output),
+                entries -> rankEntries(
+                        entries, (entry, rank) -> output.addRow(entry.row().appendValues(new Object[] {rank}))));
+    }
+
+    List<KeyedInput.Entry> evaluateRows(List<EventRow> rows, RowOutput output) {
+        return input.evaluateRows(rows, output);
+    }
+
+    /** Passes the {@code entries} of one window that are within the limit to {@code consumer}, by key and rank. */
+    void rankEntries(List<KeyedInput.Entry> entries, BiConsumer<KeyedInput.Entry, Long> consumer) {
+        Map<List<@Nullable Object>, Long> rowCounts = new HashMap<>();
+        KeyedInput.Entry previous = null;
+        long rank = 0;
+        // The sort is stable, so ties stay in event order.
+        for (KeyedInput.Entry entry :
+                entries.stream().sorted(this::compareEntries).toList()) {
+            long rowNumber = rowCounts.merge(entry.row().key(), 1L, Long::sum);
+            if (node.function() == RankFunction.ROW_NUMBER
+                    || previous == null
+                    || compareEntries(previous, entry) != 0) {
+                rank = node.function() == RankFunction.DENSE_RANK && rowNumber > 1 ? rank + 1 : rowNumber;
             }
-        });
+            previous = entry;
+            if (rank <= node.limit()) {
+                consumer.accept(entry, rank);
+            }
+        }
     }
 
     private int compareEntries(KeyedInput.Entry left, KeyedInput.Entry right) {

@@ -4,6 +4,7 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
@@ -64,6 +65,8 @@ final class RowOperators {
                         createInterpreter(aggregate.input()),
                         startNanos + node.getDelayNanos(),
                         parallelism);
+            case LogicalNode.RowTopN topN ->
+                new RowRanking(topN, createInterpreter(topN.input()), startNanos + node.getDelayNanos());
             case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));
         };
     }
@@ -191,6 +194,11 @@ final class RowOperators {
                                         aggregate.windowEnd().name()),
                                 aggregate.calls().stream().map(AggregateCall::name))
                         .flatMap(names -> names);
+            case LogicalNode.RowTopN topN ->
+                Stream.concat(
+                        streamColumnNames(topN.input()),
+                        Stream.of(topN.windowStart(), topN.windowEnd(), topN.rank())
+                                .map(ColumnReference::name));
             case LogicalNode.WindowTopN topN ->
                 Stream.concat(
                         streamColumnNames(topN.input()), Stream.of(topN.rank().name()));

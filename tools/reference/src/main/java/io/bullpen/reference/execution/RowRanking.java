@@ -1,0 +1,57 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.reference.expression.Interpreter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Implements {@link LogicalNode.RowTopN} by adding each row to every window that contains it. */
+final class RowRanking implements RowOperator {
+    private final GroupRanking ranking;
+    private final WindowCalendar calendar;
+    private final long queryStartNanos;
+    private final NavigableMap<WindowCalendar.Bounds, List<KeyedInput.Entry>> entriesByWindow =
+            new TreeMap<>(Comparator.comparingLong(WindowCalendar.Bounds::endNanos));
+
+    RowRanking(LogicalNode.RowTopN node, Interpreter interpreter, long queryStartNanos) {
+        this.queryStartNanos = queryStartNanos;
+        ranking = new GroupRanking(node, interpreter);
+        calendar = new WindowCalendar(node.window());
+    }
+
+    @Override
+    public boolean hasState() {
+        return true;
+    }
+
+    @Override
+    public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
+        ranking.evaluateRows(rows, output).stream()
+                .collect(Collectors.groupingBy(
+                        entry -> calendar.findSlideStart(entry.row().timeNanos()), TreeMap::new, Collectors.toList()))
+                .forEach((slideStartNanos, entries) -> calendar.listWindows(slideStartNanos).stream()
+                        .filter(window -> window.startNanos() >= queryStartNanos)
+                        .forEach(window -> entriesByWindow.merge(window, entries, this::selectBest)));
+        while (!entriesByWindow.isEmpty() && entriesByWindow.firstKey().endNanos() <= watermarkNanos) {
+            WindowCalendar.Bounds window = entriesByWindow.firstKey();
+            ranking.rankEntries(
+                    entriesByWindow.pollFirstEntry().getValue(),
+                    (entry, rank) -> output.addRow(EventRow.ofWindow(
+                                    window.endNanos(),
+                                    entry.row().key(),
+                                    entry.row().values())
+                            .appendValues(new Object[] {window.startNanos(), window.endNanos(), rank})));
+        }
+    }
+
+    private List<KeyedInput.Entry> selectBest(List<KeyedInput.Entry> earlier, List<KeyedInput.Entry> later) {
+        List<KeyedInput.Entry> best = new ArrayList<>();
+        ranking.rankEntries(Stream.concat(earlier.stream(), later.stream()).toList(), (entry, _) -> best.add(entry));
+        return best;
+    }
+}
