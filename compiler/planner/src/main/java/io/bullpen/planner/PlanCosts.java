@@ -71,6 +71,11 @@ public record PlanCosts(
                 routings);
     }
 
+    /** Returns the cost of an event in all tasks together, without split keys. */
+    public double sumNanos() {
+        return readerNanos + evenNanos + routings.stream().mapToDouble(RoutingCosts::unsplitNanos).sum();
+    }
+
     static List<String> listColumnNames(Routing routing) {
         return routing.keys().stream()
                 .map(key -> ((ColumnReference) key).name())

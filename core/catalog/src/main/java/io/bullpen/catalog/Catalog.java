@@ -198,7 +198,15 @@ public record Catalog(
         return listStreams(dataflow).stream()
                 .flatMap(stream -> Stream.ofNullable(stream.timing().parallelism()))
                 .max(Integer::compare)
-                .orElse(Integer.MAX_VALUE);
+                .orElse(getAutomaticTaskDemand(dataflow));
+    }
+
+    /** Returns what {@code 'parallelism' = 'auto'} means for {@code dataflow}. Without an estimate, it keeps its tasks. */
+    public int getAutomaticTaskDemand(DataflowEntry dataflow) {
+        TaskDemand demand = getPlan(dataflow.id()).demand();
+        return demand != null
+                ? demand.taskCount()
+                : Math.max(TaskDemand.INITIAL_TASK_COUNT, dataflow.proposeGeneration().tasks().size());
     }
 
     /** Returns the stream called {@code name}, which must exist. */

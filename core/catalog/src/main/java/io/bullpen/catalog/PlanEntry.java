@@ -1,15 +1,22 @@
 package io.bullpen.catalog;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.PlanChoices;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The plan versions of a dataflow that a task may still run, oldest first. */
+/**
+ * The decisions for a dataflow that follow from statistics.
+ *
+ * @param versions the plan versions that a task may still run, oldest first
+ * @param demand null until the cost of the dataflow has been estimated
+ */
 @Stored("PlanEntry")
 public record PlanEntry(
         @Stored("dataflowId") int dataflowId,
-        @Stored("versions") List<Version> versions) implements CatalogChange {
+        @Stored("versions") List<Version> versions,
+ @Stored(value = "demand", defaultJson = "null") @Nullable TaskDemand demand) implements CatalogChange {
     /** The choices that apply from the cut at {@code startNanos}. */
     public record Version(
             @Stored("number") int number,
@@ -18,7 +25,7 @@ public record PlanEntry(
 
     /** Returns the entry of a dataflow for which no version has been recorded. */
     static PlanEntry createInitial(int dataflowId) {
-        return new PlanEntry(dataflowId, List.of(new Version(0, Long.MIN_VALUE, PlanChoices.NONE)));
+        return new PlanEntry(dataflowId, List.of(new Version(0, Long.MIN_VALUE, PlanChoices.NONE)), null);
     }
 
     public Version getLatest() {
@@ -34,7 +41,11 @@ public record PlanEntry(
         List<Version> retained = new ArrayList<>(versions.subList(findIndex(checkpointNanos), versions.size()));
         retained.add(new Version(
                 getLatest().number() + 1, Math.max(earliestCutNanos, getLatest().startNanos()), choices));
-        return new PlanEntry(dataflowId, List.copyOf(retained));
+        return new PlanEntry(dataflowId, List.copyOf(retained), demand);
+    }
+
+    public PlanEntry withDemand(TaskDemand newDemand) {
+        return new PlanEntry(dataflowId, versions, newDemand);
     }
 
     private int findIndex(long timeNanos) {

@@ -38,6 +38,8 @@ public enum TaskMetric {
     PAGED_BYTES,
     /** Gauge: operator state, in memory and on disk. */
     STATE_BYTES,
+    /** Gauge: one thread's share of the state that its worker can keep in memory. */
+    STATE_MEMORY_BYTES,
     /** Gauge: one thread's share of the state that its worker may hold. */
     STATE_LIMIT_BYTES,
     /** Gauge: how long the current fetch of the source has been unanswered. */

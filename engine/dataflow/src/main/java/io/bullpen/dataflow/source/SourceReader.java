@@ -237,6 +237,7 @@ final class SourceReader {
             heldFetch = () -> onFetched(selected, results);
             return;
         }
+        long startMillis = context.scope().getElapsedMillis();
         boolean behind = false;
         for (int index = 0; index < selected.size(); index++) {
             FetchedRecords fetched = results.get(index);
@@ -248,6 +249,7 @@ final class SourceReader {
                     MAX_DECOMPRESSION_RATIO * context.getSettings().maxFetchBytes() / selected.size());
         }
         buffer.spillIfFull();
+        context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
         sink.flush();
         progressListener.run();
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.

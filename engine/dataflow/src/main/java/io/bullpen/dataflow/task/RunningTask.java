@@ -177,6 +177,7 @@ final class RunningTask {
                 TaskMetric.UNCOMMITTED_BYTES,
                 sink.getUncommittedBytes() + (standbySink == null ? 0 : standbySink.getHeldBytes()));
         metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
+        metrics.put(TaskMetric.STATE_MEMORY_BYTES, context.getSettings().getMaxResidentBytes());
         metrics.put(TaskMetric.STATE_LIMIT_BYTES, stateMonitor.measureLimitBytes());
         metrics.put(TaskMetric.RESERVED_BYTES, context.pages().getReservation().getReservedBytes());
         metrics.put(TaskMetric.PAGED_BYTES, context.pages().getDiskBytes());

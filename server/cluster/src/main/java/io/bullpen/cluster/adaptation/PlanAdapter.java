@@ -12,7 +12,6 @@ import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.planner.KeySplitChooser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,13 +31,12 @@ public final class PlanAdapter {
             ClusterControl control,
             SampleCollector samples,
             LatencyMonitor latency,
-            Scope term,
-            Executor planningThread) {
+            PlanCostCache costCache, Scope term) {
         this.control = control;
         this.samples = samples;
         this.latency = latency;
         this.term = term;
-        costCache = new PlanCostCache(control, term, planningThread);
+        this.costCache = costCache;
     }
 
     public void start() {

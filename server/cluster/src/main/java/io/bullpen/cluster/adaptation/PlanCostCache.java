@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the {@link PlanCosts} of each dataflow for the coordinator's thread, and computes them on the planning thread. */
-final class PlanCostCache {
+public final class PlanCostCache {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlanCostCache.class);
     /** Limits the planning time while queries are created one after another. */
     private static final int MIN_AGE_MILLIS = 2000;
@@ -47,7 +47,7 @@ final class PlanCostCache {
 
     private record Estimate(PlanCosts costs, boolean sampled) {}
 
-    PlanCostCache(ClusterControl control, Scope term, Executor planningThread) {
+    public PlanCostCache(ClusterControl control, Scope term, Executor planningThread) {
         this.control = control;
         this.term = term;
         this.planningThread = planningThread;

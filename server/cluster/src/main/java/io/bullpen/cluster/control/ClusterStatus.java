@@ -104,6 +104,13 @@ public record ClusterStatus(
                 .count();
     }
 
+    public int countActiveThreads() {
+        return workers.stream()
+                .filter(worker -> worker.state() == State.ACTIVE)
+                .mapToInt(WorkerStatus::threadCount)
+                .sum();
+    }
+
     /** Returns true if {@code dataflow} has tasks, and all of them report. */
     public boolean isRunning(DataflowEntry dataflow) {
         Generation generation = dataflow.generation();

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.control;
 
+import io.bullpen.catalog.TaskDemand;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -48,11 +49,7 @@ public final class StatisticsStore {
 
     /** Returns the statistics of {@code table} for the workers of {@code status}, or assumptions if it has no sample. */
     public synchronized StreamStatistics analyzeStream(Catalog catalog, String table, ClusterStatus status) {
-        int threadCount = status.workers().stream()
-                .filter(worker -> worker.state() == ClusterStatus.State.ACTIVE)
-                .mapToInt(ClusterStatus.WorkerStatus::threadCount)
-                .sum();
-        int taskCount = Math.max(StreamStatistics.MIN_TASK_COUNT, threadCount);
+        int taskCount = countTasks(catalog, table, status);
         StreamEntry stream = catalog.getStream(table);
         StreamSample sample = findSample(stream, Long.MIN_VALUE).orElse(null);
         if (sample == null) {
@@ -76,6 +73,16 @@ public final class StatisticsStore {
             analysesByTable.put(table, analysis);
         }
         return analysis.statistics();
+    }
+
+    /** Returns the tasks that a dataflow of {@code table} has, or that its first one is expected to get. */
+    private static int countTasks(Catalog catalog, String table, ClusterStatus status) {
+        int demand = catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.primary() && dataflow.readsStream(table))
+                .mapToInt(catalog::getTaskDemand)
+                .max()
+                .orElse(Objects.requireNonNullElse(catalog.getStream(table).timing().parallelism(), TaskDemand.INITIAL_TASK_COUNT));
+        return Math.max(StreamStatistics.MIN_TASK_COUNT, Math.min(demand, status.countActiveThreads()));
     }
 
     public void retainTables(Set<String> names) {

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.coordinator;
 
+import io.bullpen.cluster.adaptation.ParallelismAdapter;
+import io.bullpen.cluster.adaptation.PlanCostCache;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -224,7 +226,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private void startMonitors(Scope newTerm, CatalogWriter writer, SampleCollector samples) {
         LatencyMonitor latency = new LatencyMonitor(this, newTerm);
         latency.start();
-        new PlanAdapter(this, samples, latency, newTerm, planningThread).start();
+        PlanCostCache costs = new PlanCostCache(this, newTerm, planningThread);
+        new PlanAdapter(this, samples, latency, costs, newTerm).start();
+        new ParallelismAdapter(this, costs, newTerm).start();
         new StrategyAdapter(this, newTerm, planningThread).start();
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();

@@ -126,8 +126,8 @@ public final class GrowthBenchmark {
         simulator.awaitResult(cluster.executeStatement("""
                 CREATE TABLE events (name VARCHAR NOT NULL, amount BIGINT, event_time TIMESTAMP(3) NOT NULL,
                   WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
-                WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json')
-                """));
+                WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json', 'parallelism' = '%d')
+                """.formatted(workerCount)));
         simulator.awaitResult(cluster.executeStatement("""
                 CREATE QUERY averages AS SELECT name, event_time,
                   AVG(amount) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS average FROM events

@@ -1,0 +1,150 @@
+package io.bullpen.cluster.adaptation;
+
+import io.bullpen.environment.Scheduler;
+import io.bullpen.catalog.TaskDemand;
+import io.bullpen.planner.cost.StreamStatistics;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how many tasks one dataflow needs for its peak load, its state and its backlog. The count rises at once and falls
+ * late, in powers of two, because each change moves the dataflow.
+ */
+final class DemandEstimator {
+    static final int WINDOW_MILLIS = 5000;
+    private static final int SHRINK_DELAY_MILLIS = 300_000;
+
+    /** Until its code is compiled, a generation or a plan is several times as busy as later. */
+    private static final int WARM_UP_MILLIS = 180_000;
+
+    private static final int MIN_TASK_COUNT = 8;
+
+    /** Covers shorter bursts than two windows, replays, uneven tasks, and the threads that are no tasks. */
+    private static final int CPU_HEADROOM = 4;
+
+    private static final double MEMORY_HEADROOM = 2.5;
+
+    /** A weekend or a holiday must not make the next opening a surprise. */
+    private static final double PEAK_HALF_LIFE_MILLIS = (double) TimeUnit.DAYS.toMillis(30);
+
+    /** The least ratio of two loads that counts as a difference. */
+    private static final double SIGNIFICANT_RATIO = 1.2;
+
+    /** Tasks that are less busy wait for the brokers or for a watermark, so more of them would not reduce a backlog. */
+    private static final double MIN_LIMITING_UTILIZATION = 0.3;
+
+    private static final double MAX_BACKLOG_SECONDS = 2;
+    private static final double MAX_DRAIN_SECONDS = 15;
+
+    private final Scheduler clock;
+    private @Nullable LoadSample windowStart;
+    private long warmUpStartMillis;
+    private double warmUpEventNanos;
+    private double busyCores;
+    private double lastFeedCores;
+
+    /** The cores that keep up with event time, as the lower figure of the last two windows. */
+    private double feedCores;
+
+    private double stateShares;
+
+    /** The tasks that the backlog calls for, or 0 without one. */
+    private int backlogTaskCount;
+
+    /** The records per second before the backlog last added tasks. */
+    private double backlogThroughput;
+
+    private long lastNeededMillis;
+
+    DemandEstimator(Scheduler clock) {
+        this.clock = clock;
+        lastNeededMillis = clock.getElapsedMillis();
+    }
+
+    /** Returns the demand of a dataflow without measurements. Its first hours may be quiet, so a high rate is assumed. */
+    TaskDemand createInitial(int taskCount) {
+        return new TaskDemand(taskCount, (long) StreamStatistics.ASSUMED_EVENTS_PER_SECOND, clock.getEpochMillis());
+    }
+
+    void addSample(LoadSample sample) {
+        LoadSample start = windowStart;
+        if (start == null || start.generation() != sample.generation()) {
+            warmUpStartMillis = sample.timeMillis();
+            windowStart = sample;
+        } else if (sample.timeMillis() - start.timeMillis() >= WINDOW_MILLIS) {
+            closeWindow(start, sample);
+            windowStart = sample;
+        }
+    }
+
+    /**
+     * Returns the successor of {@code current}, which usually equals it.
+     *
+     * @param eventNanos the cost model's estimate for one event
+     * @param started false if the dataflow has no tasks yet, so that a change costs nothing
+     */
+    TaskDemand reviseDemand(
+            TaskDemand current, double eventNanos, int threadCount, boolean started) {
+        long nowMillis = clock.getElapsedMillis();
+        long epochMillis = clock.getEpochMillis();
+        if (Math.max(eventNanos / warmUpEventNanos, warmUpEventNanos / eventNanos) > SIGNIFICANT_RATIO) {
+            // The last measurement was for other queries.
+            warmUpStartMillis = nowMillis;
+            warmUpEventNanos = eventNanos;
+            feedCores = 0;
+        }
+        double agedPeakRate = current.peakRate()
+                * Math.pow(0.5, (double) Math.max(0, epochMillis - current.peakEpochMillis()) / PEAK_HALF_LIFE_MILLIS);
+        double measuredRate = feedCores * 1e9 / eventNanos;
+        boolean newPeak = measuredRate > SIGNIFICANT_RATIO * agedPeakRate;
+        double peakCores = (newPeak ? measuredRate : agedPeakRate) * eventNanos / 1e9;
+        double load = Math.max(CPU_HEADROOM * peakCores, MEMORY_HEADROOM * stateShares);
+
+        // A cluster that cannot hold two copies of the demand may run two of half that size.
+        int neededCount = Math.max(roundUp(load), backlogTaskCount * (threadCount < 2 * backlogTaskCount ? 2 : 1));
+        int sufficientCount = Math.max(neededCount, roundUp(SIGNIFICANT_RATIO * Math.max(load, CPU_HEADROOM * busyCores)));
+        if (sufficientCount >= current.taskCount()) {
+            lastNeededMillis = nowMillis;
+        }
+        int taskCount = current.taskCount();
+        if (!started || neededCount > taskCount) {
+            taskCount = neededCount;
+        } else if (nowMillis - lastNeededMillis >= SHRINK_DELAY_MILLIS) {
+            taskCount = sufficientCount;
+        }
+        return newPeak
+                ? new TaskDemand(taskCount, (long) measuredRate, epochMillis)
+                : new TaskDemand(taskCount, current.peakRate(), current.peakEpochMillis());
+    }
+
+    private void closeWindow(LoadSample start, LoadSample end) {
+        double seconds = (end.timeMillis() - start.timeMillis()) / 1e3;
+        busyCores = (end.busyMillis() - start.busyMillis()) / 1e3 / seconds;
+        stateShares = end.stateShares();
+
+        // Event time shows the feed's own pace, even while a backlog grows or drains.
+        double eventSeconds = ((double) end.committedNanos() - (double) start.committedNanos()) / 1e9;
+        boolean measurable = eventSeconds >= 1 && start.timeMillis() - warmUpStartMillis >= WARM_UP_MILLIS;
+        double windowFeedCores = measurable ? busyCores * seconds / eventSeconds : 0;
+        feedCores = Math.min(lastFeedCores, windowFeedCores);
+        lastFeedCores = windowFeedCores;
+
+        double throughput = (double) (end.acceptedCount() - start.acceptedCount()) / seconds;
+        double drainRate = (double) (start.unreadCount() - end.unreadCount()) / seconds;
+        if ((double) end.unreadCount() <= MAX_BACKLOG_SECONDS * throughput) {
+            backlogTaskCount = 0;
+            backlogThroughput = 0;
+        } else if ((double) end.unreadCount() > MAX_DRAIN_SECONDS * drainRate
+                && busyCores > MIN_LIMITING_UTILIZATION * end.taskCount()
+                && throughput > SIGNIFICANT_RATIO * backlogThroughput) {
+            backlogTaskCount = 2 * end.taskCount();
+            backlogThroughput = throughput;
+            // The generation ends before a second window could confirm this load.
+            feedCores = windowFeedCores;
+        }
+    }
+
+    private static int roundUp(double load) {
+        return Integer.highestOneBit(2 * Math.clamp((long) Math.ceil(load), MIN_TASK_COUNT, Short.MAX_VALUE) - 1);
+    }
+}

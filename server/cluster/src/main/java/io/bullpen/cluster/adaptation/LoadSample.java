@@ -1,0 +1,44 @@
+package io.bullpen.cluster.adaptation;
+
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import java.util.List;
+
+/**
+ * The counters of all tasks of one generation at {@code timeMillis}.
+ *
+ * @param unreadCount the source records that have not been fetched
+ * @param stateShares the state, in units of the memory that one thread has for it
+ */
+record LoadSample(
+        long timeMillis,
+        int generation,
+        int taskCount,
+        long busyMillis,
+        long committedNanos,
+        long acceptedCount,
+        long unreadCount,
+        double stateShares) {
+    static LoadSample sumTasks(long timeMillis, List<TaskStatus> tasks, long committedNanos) {
+        return new LoadSample(
+                timeMillis,
+                tasks.getFirst().generation(),
+                tasks.size(),
+                sumMetric(tasks, TaskMetric.BUSY_MILLIS),
+                committedNanos,
+                sumMetric(tasks, TaskMetric.ACCEPTED_RECORDS),
+                tasks.stream()
+                        .flatMap(task -> task.partitions().stream())
+                        .mapToLong(partition -> partition.endOffset() - partition.nextOffset())
+                        .sum(),
+                (double) sumMetric(tasks, TaskMetric.STATE_BYTES)
+                        / tasks.stream()
+                                .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, Long.MAX_VALUE))
+                                .min()
+                                .orElseThrow());
+    }
+
+    private static long sumMetric(List<TaskStatus> tasks, TaskMetric metric) {
+        return tasks.stream().mapToLong(task -> task.metrics().getOrDefault(metric, 0L)).sum();
+    }
+}

@@ -1,0 +1,74 @@
+package io.bullpen.cluster.adaptation;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.TaskDemand;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.environment.Scope;
+import io.bullpen.planner.PlanCosts;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records the {@link TaskDemand} of each dataflow, also while a number overrides it, so that no peak is missed. */
+public final class ParallelismAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ParallelismAdapter.class);
+    private static final int POLL_MILLIS = 250;
+
+    private final ClusterControl control;
+    private final PlanCostCache costCache;
+    private final Scope term;
+    private final Map<Integer, DemandEstimator> estimatorsByDataflow = new HashMap<>();
+
+    public ParallelismAdapter(ClusterControl control, PlanCostCache costCache, Scope term) {
+        this.control = control;
+        this.costCache = costCache;
+        this.term = term;
+    }
+
+    public void start() {
+        term.repeatWithDelay(POLL_MILLIS, this::recordDemands);
+    }
+
+    private CompletableFuture<?> recordDemands() {
+        Catalog catalog = control.getCatalog();
+        estimatorsByDataflow.keySet().retainAll(catalog.dataflows().keySet());
+        SortedMap<Integer, TaskDemand> changed = new TreeMap<>();
+        catalog.dataflows().forEach((id, dataflow) -> costCache
+                .findCosts(catalog, dataflow)
+                .filter(_ -> !dataflow.isSideOutputPass())
+                .map(costs -> reviseDemand(catalog, dataflow, costs))
+                .filter(demand -> !demand.equals(catalog.getPlan(id).demand()))
+                .ifPresent(demand -> changed.put(id, demand)));
+        if (changed.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        LOGGER.info("The task demand by dataflow changes to {}", changed);
+        return control.recordChanges(latest -> changed.entrySet().stream()
+                .filter(entry -> latest.dataflows().containsKey(entry.getKey()))
+                .<CatalogChange>map(entry -> latest.getPlan(entry.getKey()).withDemand(entry.getValue()))
+                .toList());
+    }
+
+    private TaskDemand reviseDemand(Catalog catalog, DataflowEntry dataflow, PlanCosts costs) {
+        DemandEstimator estimator = estimatorsByDataflow.computeIfAbsent(dataflow.id(), _ -> new DemandEstimator(term));
+        ClusterStatus status = control.getStatus();
+        if (status.isRunning(dataflow)) {
+            estimator.addSample(LoadSample.sumTasks(term.getElapsedMillis(), status.listTasks(dataflow), status.findCommittedNanos(dataflow)));
+        }
+        return estimator.reviseDemand(
+                Objects.requireNonNullElseGet(
+                        catalog.getPlan(dataflow.id()).demand(),
+                        () -> estimator.createInitial(catalog.getAutomaticTaskDemand(dataflow))),
+                costs.sumNanos(),
+                status.countActiveThreads(),
+                dataflow.generation() != null);
+    }
+}
