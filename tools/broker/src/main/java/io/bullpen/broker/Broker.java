@@ -37,7 +37,7 @@ public final class Broker implements AutoCloseable {
                 KafkaRaftServer.initializeLogDirs(configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
         var handlerPools = WalLogManager.isApplicable(configuration)
                 ? new AcksUpgradingPoolFactory()
-                : new KafkaRequestHandlerPoolFactory();
+                : new FetchPacingPoolFactory(configuration);
         shared =
                 new SharedServer(
                         configuration,

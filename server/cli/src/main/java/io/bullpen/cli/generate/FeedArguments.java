@@ -37,6 +37,9 @@ public final class FeedArguments {
     @Option(names = "--format", paramLabel = "FORMAT", description = "avro or json.")
     private DataFormat format = Destination.DEFAULT.format();
 
+    @Option(names = "--linger", paramLabel = "DURATION", description = "The time between the appends of a paced feed. Default: 5ms.")
+    private @Nullable Duration linger;
+
     @Option(
             names = "--heartbeat-interval",
             paramLabel = "DURATION",
@@ -58,7 +61,7 @@ public final class FeedArguments {
                 partitionCount,
                 Layout.parse(layout),
                 format,
-                Destination.DEFAULT.linger(),
+                Objects.requireNonNullElse(linger, Destination.DEFAULT.linger()),
                 Objects.requireNonNullElse(heartbeatInterval, Duration.ZERO));
         return new FeedOptions(
                 seed,

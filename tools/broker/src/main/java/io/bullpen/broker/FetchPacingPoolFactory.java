@@ -1,0 +1,78 @@
+package io.bullpen.broker;
+
+import org.apache.kafka.common.config.ConfigDef;
+import kafka.server.KafkaConfig;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import kafka.network.RequestChannel;
+import kafka.server.ApiRequestHandler;
+import kafka.server.KafkaRequestHandlerPool;
+import kafka.server.KafkaRequestHandlerPoolFactory;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.common.RequestLocal;
+
+/**
+ * Creates request handlers that limit how often a follower fetches. Both sides examine every shared partition for each
+ * fetch, and a follower repeats it at once, so any steady trickle of appends keeps a core busy for each pair of brokers.
+ */
+final class FetchPacingPoolFactory extends KafkaRequestHandlerPoolFactory {
+    static final String INTERVAL_PROPERTY = "bullpen.replica.fetch.interval.ms";
+
+    private final long intervalNanos;
+
+    FetchPacingPoolFactory(KafkaConfig configuration) {
+        Object value = configuration.originals().get(INTERVAL_PROPERTY);
+        intervalNanos = TimeUnit.MILLISECONDS.toNanos((Integer) ConfigDef.parseType(INTERVAL_PROPERTY, value, ConfigDef.Type.INT));
+    }
+
+    private final class Handler implements ApiRequestHandler {
+        private final ApiRequestHandler delegate;
+        private final RequestChannel channel;
+        private final Map<String, Long> dueNanosByFetcher = new ConcurrentHashMap<>();
+
+        Handler(ApiRequestHandler delegate, RequestChannel channel) {
+            this.delegate = delegate;
+            this.channel = channel;
+        }
+
+        @Override
+        public void handle(Request request, RequestLocal requestLocal) {
+            if (request.body() instanceof FetchRequest fetch && fetch.isFromFollower()) {
+                String fetcher = request.header().clientId();
+                long nowNanos = System.nanoTime();
+                long delayNanos = dueNanosByFetcher.getOrDefault(fetcher, nowNanos) - nowNanos;
+                if (delayNanos > 0) {
+                    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                            .execute(() -> channel.sendRequest(request));
+                    return;
+                }
+                dueNanosByFetcher.put(fetcher, nowNanos + intervalNanos);
+            }
+            delegate.handle(request, requestLocal);
+        }
+
+        @Override
+        public void tryCompleteActions() {
+            delegate.tryCompleteActions();
+        }
+    }
+
+    @Override
+    public KafkaRequestHandlerPool createPool(
+            int brokerId,
+            RequestChannel channel,
+            ApiRequestHandler handler,
+            Time time,
+            int threadCount,
+            String nodeName) {
+        // The controllers replicate their one partition with the same request.
+        ApiRequestHandler paced = nodeName.equals("broker")
+                ? new Handler(handler, channel)
+                : handler;
+        return super.createPool(brokerId, channel, paced, time, threadCount, nodeName);
+    }
+}
