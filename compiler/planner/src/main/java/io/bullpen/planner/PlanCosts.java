@@ -73,7 +73,9 @@ public record PlanCosts(
 
     /** Returns the cost of an event in all tasks together, without split keys. */
     public double sumNanos() {
-        return readerNanos + evenNanos + routings.stream().mapToDouble(RoutingCosts::unsplitNanos).sum();
+        return readerNanos
+                + evenNanos
+                + routings.stream().mapToDouble(RoutingCosts::unsplitNanos).sum();
     }
 
     static List<String> listColumnNames(Routing routing) {

@@ -206,7 +206,9 @@ public record Catalog(
         TaskDemand demand = getPlan(dataflow.id()).demand();
         return demand != null
                 ? demand.taskCount()
-                : Math.max(TaskDemand.INITIAL_TASK_COUNT, dataflow.proposeGeneration().tasks().size());
+                : Math.max(
+                        TaskDemand.INITIAL_TASK_COUNT,
+                        dataflow.proposeGeneration().tasks().size());
     }
 
     /** Returns the stream called {@code name}, which must exist. */

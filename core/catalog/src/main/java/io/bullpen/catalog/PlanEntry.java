@@ -1,10 +1,10 @@
 package io.bullpen.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.PlanChoices;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decisions for a dataflow that follow from statistics.
@@ -16,7 +16,10 @@ import java.util.List;
 public record PlanEntry(
         @Stored("dataflowId") int dataflowId,
         @Stored("versions") List<Version> versions,
- @Stored(value = "demand", defaultJson = "null") @Nullable TaskDemand demand) implements CatalogChange {
+
+        @Stored(value = "demand", defaultJson = "null") @Nullable
+        TaskDemand demand)
+        implements CatalogChange {
     /** The choices that apply from the cut at {@code startNanos}. */
     public record Version(
             @Stored("number") int number,

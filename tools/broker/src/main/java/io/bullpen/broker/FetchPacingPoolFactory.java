@@ -1,15 +1,15 @@
 package io.bullpen.broker;
 
-import org.apache.kafka.common.config.ConfigDef;
-import kafka.server.KafkaConfig;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import kafka.network.RequestChannel;
 import kafka.server.ApiRequestHandler;
+import kafka.server.KafkaConfig;
 import kafka.server.KafkaRequestHandlerPool;
 import kafka.server.KafkaRequestHandlerPoolFactory;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.network.Request;
@@ -26,7 +26,8 @@ final class FetchPacingPoolFactory extends KafkaRequestHandlerPoolFactory {
 
     FetchPacingPoolFactory(KafkaConfig configuration) {
         Object value = configuration.originals().get(INTERVAL_PROPERTY);
-        intervalNanos = TimeUnit.MILLISECONDS.toNanos((Integer) ConfigDef.parseType(INTERVAL_PROPERTY, value, ConfigDef.Type.INT));
+        intervalNanos = TimeUnit.MILLISECONDS.toNanos(
+                (Integer) ConfigDef.parseType(INTERVAL_PROPERTY, value, ConfigDef.Type.INT));
     }
 
     private final class Handler implements ApiRequestHandler {
@@ -70,9 +71,7 @@ final class FetchPacingPoolFactory extends KafkaRequestHandlerPoolFactory {
             int threadCount,
             String nodeName) {
         // The controllers replicate their one partition with the same request.
-        ApiRequestHandler paced = nodeName.equals("broker")
-                ? new Handler(handler, channel)
-                : handler;
+        ApiRequestHandler paced = nodeName.equals("broker") ? new Handler(handler, channel) : handler;
         return super.createPool(brokerId, channel, paced, time, threadCount, nodeName);
     }
 }

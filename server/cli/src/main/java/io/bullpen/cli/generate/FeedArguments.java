@@ -37,7 +37,10 @@ public final class FeedArguments {
     @Option(names = "--format", paramLabel = "FORMAT", description = "avro or json.")
     private DataFormat format = Destination.DEFAULT.format();
 
-    @Option(names = "--linger", paramLabel = "DURATION", description = "The time between the appends of a paced feed. Default: 5ms.")
+    @Option(
+            names = "--linger",
+            paramLabel = "DURATION",
+            description = "The time between the appends of a paced feed. Default: 5ms.")
     private @Nullable Duration linger;
 
     @Option(

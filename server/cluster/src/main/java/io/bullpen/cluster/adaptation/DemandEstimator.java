@@ -1,7 +1,7 @@
 package io.bullpen.cluster.adaptation;
 
-import io.bullpen.environment.Scheduler;
 import io.bullpen.catalog.TaskDemand;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.planner.cost.StreamStatistics;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +83,7 @@ final class DemandEstimator {
      * @param eventNanos the cost model's estimate for one event
      * @param started false if the dataflow has no tasks yet, so that a change costs nothing
      */
-    TaskDemand reviseDemand(
-            TaskDemand current, double eventNanos, int threadCount, boolean started) {
+    TaskDemand reviseDemand(TaskDemand current, double eventNanos, int threadCount, boolean started) {
         long nowMillis = clock.getElapsedMillis();
         long epochMillis = clock.getEpochMillis();
         if (Math.max(eventNanos / warmUpEventNanos, warmUpEventNanos / eventNanos) > SIGNIFICANT_RATIO) {
@@ -102,7 +101,8 @@ final class DemandEstimator {
 
         // A cluster that cannot hold two copies of the demand may run two of half that size.
         int neededCount = Math.max(roundUp(load), backlogTaskCount * (threadCount < 2 * backlogTaskCount ? 2 : 1));
-        int sufficientCount = Math.max(neededCount, roundUp(SIGNIFICANT_RATIO * Math.max(load, CPU_HEADROOM * busyCores)));
+        int sufficientCount =
+                Math.max(neededCount, roundUp(SIGNIFICANT_RATIO * Math.max(load, CPU_HEADROOM * busyCores)));
         if (sufficientCount >= current.taskCount()) {
             lastNeededMillis = nowMillis;
         }

@@ -33,12 +33,15 @@ record LoadSample(
                         .sum(),
                 (double) sumMetric(tasks, TaskMetric.STATE_BYTES)
                         / tasks.stream()
-                                .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, Long.MAX_VALUE))
+                                .mapToLong(task ->
+                                        task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, Long.MAX_VALUE))
                                 .min()
                                 .orElseThrow());
     }
 
     private static long sumMetric(List<TaskStatus> tasks, TaskMetric metric) {
-        return tasks.stream().mapToLong(task -> task.metrics().getOrDefault(metric, 0L)).sum();
+        return tasks.stream()
+                .mapToLong(task -> task.metrics().getOrDefault(metric, 0L))
+                .sum();
     }
 }

@@ -41,12 +41,13 @@ public final class ParallelismAdapter {
         Catalog catalog = control.getCatalog();
         estimatorsByDataflow.keySet().retainAll(catalog.dataflows().keySet());
         SortedMap<Integer, TaskDemand> changed = new TreeMap<>();
-        catalog.dataflows().forEach((id, dataflow) -> costCache
-                .findCosts(catalog, dataflow)
-                .filter(_ -> !dataflow.isSideOutputPass())
-                .map(costs -> reviseDemand(catalog, dataflow, costs))
-                .filter(demand -> !demand.equals(catalog.getPlan(id).demand()))
-                .ifPresent(demand -> changed.put(id, demand)));
+        catalog.dataflows()
+                .forEach((id, dataflow) -> costCache
+                        .findCosts(catalog, dataflow)
+                        .filter(_ -> !dataflow.isSideOutputPass())
+                        .map(costs -> reviseDemand(catalog, dataflow, costs))
+                        .filter(demand -> !demand.equals(catalog.getPlan(id).demand()))
+                        .ifPresent(demand -> changed.put(id, demand)));
         if (changed.isEmpty()) {
             return CompletableFuture.allOf();
         }
@@ -61,7 +62,8 @@ public final class ParallelismAdapter {
         DemandEstimator estimator = estimatorsByDataflow.computeIfAbsent(dataflow.id(), _ -> new DemandEstimator(term));
         ClusterStatus status = control.getStatus();
         if (status.isRunning(dataflow)) {
-            estimator.addSample(LoadSample.sumTasks(term.getElapsedMillis(), status.listTasks(dataflow), status.findCommittedNanos(dataflow)));
+            estimator.addSample(LoadSample.sumTasks(
+                    term.getElapsedMillis(), status.listTasks(dataflow), status.findCommittedNanos(dataflow)));
         }
         return estimator.reviseDemand(
                 Objects.requireNonNullElseGet(

@@ -31,7 +31,8 @@ public final class PlanAdapter {
             ClusterControl control,
             SampleCollector samples,
             LatencyMonitor latency,
-            PlanCostCache costCache, Scope term) {
+            PlanCostCache costCache,
+            Scope term) {
         this.control = control;
         this.samples = samples;
         this.latency = latency;

@@ -1,10 +1,10 @@
 package io.bullpen.cluster.control;
 
-import io.bullpen.catalog.TaskDemand;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.catalog.TaskDemand;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.statistics.SampleAnalyzer;
 import io.bullpen.statistics.StreamSample;
@@ -81,7 +81,8 @@ public final class StatisticsStore {
                 .filter(dataflow -> dataflow.primary() && dataflow.readsStream(table))
                 .mapToInt(catalog::getTaskDemand)
                 .max()
-                .orElse(Objects.requireNonNullElse(catalog.getStream(table).timing().parallelism(), TaskDemand.INITIAL_TASK_COUNT));
+                .orElse(Objects.requireNonNullElse(
+                        catalog.getStream(table).timing().parallelism(), TaskDemand.INITIAL_TASK_COUNT));
         return Math.max(StreamStatistics.MIN_TASK_COUNT, Math.min(demand, status.countActiveThreads()));
     }
 

@@ -1,13 +1,13 @@
 package io.bullpen.cluster.coordinator;
 
-import io.bullpen.cluster.adaptation.ParallelismAdapter;
-import io.bullpen.cluster.adaptation.PlanCostCache;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.cluster.adaptation.LatencyMonitor;
+import io.bullpen.cluster.adaptation.ParallelismAdapter;
 import io.bullpen.cluster.adaptation.PlanAdapter;
+import io.bullpen.cluster.adaptation.PlanCostCache;
 import io.bullpen.cluster.adaptation.SampleCollector;
 import io.bullpen.cluster.adaptation.StrategyAdapter;
 import io.bullpen.cluster.control.CatalogWriter;

@@ -63,7 +63,7 @@ class DemandEstimatorTest {
         rate = 100;
         estimator = new DemandEstimator(clock);
         runFor(Duration.ofDays(4));
-        assertThat(taskCounts).containsExactly(8, 16, 32, 64);
+        assertThat(taskCounts).containsExactly(8, 16, 64);
 
         simulator.runFor(Duration.ofDays(120).toMillis());
         runFor(Duration.ofMinutes(10));
@@ -97,7 +97,7 @@ class DemandEstimatorTest {
         unreadCount = 1e9;
         runFor(Duration.ofMinutes(10));
 
-        assertThat(taskCounts).containsExactly(8, 16, 32, 64, 8);
+        assertThat(taskCounts).containsExactly(8, 16, 32, 8);
     }
 
     @Test
@@ -138,14 +138,21 @@ class DemandEstimatorTest {
             }
             simulator.runFor(DemandEstimator.WINDOW_MILLIS);
             unreadCount += rate * seconds;
-            double readCount = Math.min(unreadCount, seconds * Math.min(maxThroughput, demand.taskCount() * 1e9 / actualNanos));
+            double readCount =
+                    Math.min(unreadCount, seconds * Math.min(maxThroughput, demand.taskCount() * 1e9 / actualNanos));
             unreadCount -= readCount;
             acceptedCount += readCount;
             busyMillis += readCount * actualNanos / 1e6;
             committedNanos += readCount / rate * 1e9;
             estimator.addSample(new LoadSample(
-                    clock.getElapsedMillis(), taskCounts.size(), demand.taskCount(), (long) busyMillis,
-                    (long) committedNanos, (long) acceptedCount, (long) unreadCount, stateShares));
+                    clock.getElapsedMillis(),
+                    taskCounts.size(),
+                    demand.taskCount(),
+                    (long) busyMillis,
+                    (long) committedNanos,
+                    (long) acceptedCount,
+                    (long) unreadCount,
+                    stateShares));
         }
     }
 }

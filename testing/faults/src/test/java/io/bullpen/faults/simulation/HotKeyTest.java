@@ -80,6 +80,7 @@ class HotKeyTest {
     @Test
     void samplesEnoughRowsWithFewerReadersThanTasks() {
         cluster.startWorker("worker-3", 16);
+        simulator.awaitResult(cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '24')"));
 
         runFeed("first", 8);
         runFeed("second", 4);
